@@ -124,6 +124,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Who reads a shared tablet](who-reads.md) | How does a tablet keep one user's tables from the next while it is offline? |
 | [Renamed users](renamed-users.md) | How do revocations and unsent edits follow a user whose name changes? |
 | [Rows from PostgreSQL](postgres-rows.md) | What is the replication stream for, how is an old connector shut out, and how is a restore noticed? |
+| [Rows through a migration](postgres-schema.md) | What does the connector do with a type that it cannot read, and how does it notice that records have changed? |
 | [Requests to PostgreSQL](postgres-requests.md) | How does an edit become a request, and how does a tablet know that a row includes it? |
 | [One outcome for each request](postgres-outcomes.md) | What does the connector do with requests that PostgreSQL has forgotten? |
 | [Requests through a migration](postgres-migrations.md) | When does a request need a new session, which errors wait, and how does the office run one again? |

@@ -67,7 +67,7 @@ Applied requests' verdicts wait for the end of the outage, since a verdict promi
 
 ## The hard cases
 
-Each was checked against the manual of PostgreSQL 15, and has a test. The tests also pass on 14 and 18.
+Each was checked against the manual of PostgreSQL 15, and has a test. The tests also pass on 14 and 18. Locks, renames and functions have [changed since](postgres-schema.md).
 
 | Case | What PostgreSQL does | What the connector does |
 |---|---|---|

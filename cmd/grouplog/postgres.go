@@ -162,6 +162,9 @@ func showReport(cmd *cobra.Command, r *connector.Report) error {
 	for _, note := range r.Notes {
 		say(cmd, "note  %s", note)
 	}
+	for _, wait := range r.Waiting {
+		say(cmd, "waiting  %s  %s", cellText(wait.Type), oneLine(wait.Cause))
+	}
 	for _, row := range r.FirstBadRows {
 		say(cmd, "bad row  %s  %s  %s", cellText(row.Type), cellText(row.ID), cellText(row.Message))
 	}
@@ -180,6 +183,8 @@ func showReport(cmd *cobra.Command, r *connector.Report) error {
 		return fmt.Errorf("the connector is behind by %s of WAL, so drift cannot be told from lag yet", pending)
 	case r.Behind:
 		return fmt.Errorf("no connector is streaming, and %s of WAL wait for one: start `grouplog postgres run`, or see its log", pending)
+	case len(r.Waiting) > 0:
+		return errors.New("some types wait, so their records may be out of date. They go on once the cause above has ended")
 	case r.Undecided > 0:
 		return fmt.Errorf("%d requests have no verdict yet: `grouplog status` and the table grouplog.waiting say why", r.Undecided)
 	case r.BadRows > 0:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/server/office"
@@ -30,6 +29,8 @@ type Report struct {
 	BadRows      int
 	FirstBadRows []BadRow
 	Notes        []string
+	// Waiting has the types that cannot be published for now. Their records are not compared.
+	Waiting []Wait
 	// Undecided counts the requests that the cluster had at the start, and that did not get their verdicts in time.
 	Undecided int
 }
@@ -43,6 +44,9 @@ type Difference struct {
 	Kind             string // missing, extra or different
 }
 
+// Wait is why a type cannot be published.
+type Wait struct{ Type, Cause string }
+
 // BadRow is a row that cannot be published.
 type BadRow struct{ Type, ID, Message string }
 
@@ -51,6 +55,7 @@ type checking struct {
 	*session
 	Report
 	patience time.Duration
+	skipped  map[string]bool // the types that wait
 }
 
 // Check compares every record with its row, while both may be changing. It gives the connector so long to catch up, each time that it waits for that.
@@ -69,7 +74,7 @@ func (c *Connector) Check(ctx context.Context, patience time.Duration) (*Report,
 	if s.state.Format != format {
 		return nil, errors.New("the database was last published by an earlier release: start this release's `grouplog postgres run` in place of that one")
 	}
-	k := &checking{session: s, patience: patience}
+	k := &checking{session: s, patience: patience, skipped: map[string]bool{}}
 	if s.state.Mapping.Answered() != nil {
 		if err := k.awaitRequests(ctx); err != nil {
 			return nil, err
@@ -87,7 +92,7 @@ CREATE TEMPORARY TABLE suspect (id text COLLATE "C", region text COLLATE "C", PR
 		return nil, err
 	}
 	for _, t := range s.plan.Types {
-		if err := k.compare(ctx, t.Name); err != nil && !errors.Is(err, errEnough) {
+		if err := k.compareOrSkip(ctx, t.Name); err != nil && !errors.Is(err, errEnough) {
 			return nil, err
 		}
 	}
@@ -125,36 +130,6 @@ func (k *checking) awaitRequests(ctx context.Context) error {
 		err := k.conn.QueryRow(ctx, undecided).Scan(&k.Undecided)
 		return k.Undecided == 0 || time.Now().After(deadline), err
 	})
-}
-
-// catchUp waits until the connector has published all that is committed now, or sets Behind.
-func (k *checking) catchUp(ctx context.Context) error {
-	var now string
-	if err := k.conn.QueryRow(ctx, markStream).Scan(&now); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(k.patience); ; {
-		var reached bool
-		const query = `SELECT coalesce(bool_or(active), false), coalesce(bool_or(confirmed_flush_lsn >= $1::text::pg_lsn), false) AND NOT EXISTS (SELECT FROM grouplog.deferred),
-  coalesce(max(pg_current_wal_lsn() - confirmed_flush_lsn), 0)::int8 FROM pg_replication_slots WHERE slot_name = ` + slotName
-		if err := k.conn.QueryRow(ctx, query, now).Scan(&k.Running, &reached, &k.PendingBytes); err != nil {
-			return err
-		}
-		late := time.Now().After(deadline)
-		if reached || late {
-			if err := k.loadState(ctx); err != nil {
-				return err
-			}
-			if err := k.loadPlan(ctx); err != nil {
-				return err
-			}
-			k.Behind = !reached || len(k.outdated()) > 0
-			if !k.Behind || late {
-				return nil
-			}
-		}
-		loops.Sleep(ctx, 20*time.Millisecond)
-	}
 }
 
 var errEnough = errors.New("enough drift has been found")
@@ -213,11 +188,7 @@ func hashOf(row *source.Row, r *source.Record) uint64 {
 // listExpected stores the records that a type's rows publish, and returns the digest of each region's.
 func (k *checking) listExpected(ctx context.Context, typ string) (map[string]uint64, error) {
 	sums := map[string]uint64{}
-	t := k.plan.Type(typ)
-	if t == nil {
-		return nil, errors.New("the configuration has been changed during the check")
-	}
-	return sums, t.EachRow(ctx, k.conn, func(refs []source.Ref) error {
+	return sums, k.plan.Type(typ).EachRow(ctx, k.conn, func(refs []source.Ref) error {
 		return k.plan.Read(ctx, k.conn, refs, source.Values, func(rows []source.Row) error {
 			var records []listedRecord
 			for _, row := range rows {
@@ -259,7 +230,7 @@ func (k *checking) lookAgain(ctx context.Context, refs []source.Ref) error {
 	}
 	k.Lagging += len(suspects)
 	var drift []Difference
-	for look := 0; look < looks && len(suspects) > 0 && !k.Behind; look++ {
+	for look := 0; look < looks && len(suspects) > 0 && !k.Behind && !k.skipped[typ]; look++ {
 		before, err := k.expect(ctx, typ, suspects)
 		if err != nil {
 			return err
@@ -291,7 +262,7 @@ func (k *checking) lookAgain(ctx context.Context, refs []source.Ref) error {
 		}
 		suspects = still
 	}
-	if !k.Behind {
+	if !k.Behind && !k.skipped[typ] {
 		k.Lagging -= len(drift)
 		k.Drift = append(k.Drift, drift[:min(len(drift), MaxListed-len(k.Drift))]...)
 	}

@@ -33,13 +33,14 @@ type Connector struct {
 	cluster exchange.Options
 	log     *slog.Logger
 	metrics *metrics
+	behind  map[string]behindType // by label. It outlasts a session, as the lag does
 
 	longestRequest time.Duration
 }
 
 // New returns a connector. It does not use the network.
 func New(config *mapping.Config, cluster exchange.Options, log *slog.Logger) *Connector {
-	return &Connector{config: config, cluster: cluster, log: log, metrics: newMetrics(), longestRequest: longestRequest}
+	return &Connector{config: config, cluster: cluster, log: log, metrics: newMetrics(), behind: map[string]behindType{}, longestRequest: longestRequest}
 }
 
 // stopError is a failure that only an operator can mend.

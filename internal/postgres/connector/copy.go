@@ -1,7 +1,9 @@
 package connector
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,6 +16,32 @@ import (
 	"github.com/grouplog/grouplog/internal/server/office"
 )
 
+// A copy publishes every row of a type, and then sweeps away the records of those that are gone. A row that changes meanwhile is published
+// again, from the stream. Copies go in short steps and take turns, so that neither a long one nor one that must wait holds up another.
+
+// copying is how far a type's copy has come.
+type copying struct {
+	block    int64  // of the table, for the next step
+	sweeping bool   // the rows are done
+	swept    string // the last id that has been
+	first    bool   // the type had no records, so there is nothing to sweep
+	turn     int
+}
+
+// progressFormat is what state.Copied holds of a copy under way: the fingerprint, and the first three of those. The next session goes on from there.
+const progressFormat = "%q %d %t %q"
+
+// sweepRows is the most rows of one step of the sweep.
+const sweepRows = 10 * source.PageRows
+
+// fingerprint is empty for a type that is no longer published.
+func (s *session) fingerprint(name string) string {
+	if t := s.plan.Type(name); t != nil {
+		return t.Fingerprint
+	}
+	return ""
+}
+
 // outdated lists the types whose records may have changed without a word in the stream, those that are no longer published first.
 func (s *session) outdated() (types []string) {
 	for _, name := range slices.Sorted(maps.Keys(s.state.Copied)) {
@@ -22,121 +50,202 @@ func (s *session) outdated() (types []string) {
 		}
 	}
 	for _, t := range s.plan.Types {
-		if s.state.Copied[t.Name] != t.Fingerprint() {
+		if copied, known := s.state.Copied[t.Name]; copied != t.Fingerprint || known && t.Trouble != nil {
 			types = append(types, t.Name)
 		}
 	}
 	return types
 }
 
-// markOutdated stores that these types must be copied, even if their tables go back to how they were.
-func (f *follower) markOutdated(ctx context.Context, types []string) error {
+// markOutdated stores that these types must be copied from the start, even if their tables go back to how they were.
+func (s *session) markOutdated(ctx context.Context, types []string) error {
 	if len(types) == 0 {
 		return nil
 	}
 	for _, name := range types {
-		f.state.Copied[name], f.recopy[name] = "", true
+		s.state.Copied[name] = ""
+		delete(s.copies, name)
 	}
+	return s.saveState(ctx)
+}
+
+// planCopies takes up the copies that are under way, and notes the others that are due. That must precede the first Confirm,
+// since the stream's word of a type in trouble is lost.
+func (f *follower) planCopies(ctx context.Context) error {
+	var afresh []string
+	for _, name := range f.outdated() {
+		var c copying
+		var of string
+		_, err := fmt.Sscanf(f.state.Copied[name], progressFormat, &of, &c.block, &c.sweeping, &c.swept)
+		if err == nil && of == f.fingerprint(name) && !f.state.Survey {
+			f.copies[name] = &c
+		} else {
+			afresh = append(afresh, name)
+		}
+	}
+	if err := f.markOutdated(ctx, afresh); err != nil || !f.state.Survey {
+		return err
+	}
+	if err := f.keepingLock(ctx, f.fence); err != nil {
+		return err
+	}
+	for _, name := range afresh {
+		if err := f.survey(ctx, name); err != nil {
+			return err
+		}
+	}
+	f.state.Survey = false
 	return f.saveState(ctx)
 }
 
-// copyOutdated copies the outdated types whole. A row that changes meanwhile is published again, from the stream.
-func (f *follower) copyOutdated(ctx context.Context) error {
-	types := f.outdated()
-	if len(types) == 0 {
-		return nil
-	}
-	if err := f.markOutdated(ctx, types); err != nil {
-		return err
-	}
-	if err := f.awaitWriters(ctx); err != nil {
-		return err
-	}
-	if f.state.Survey {
-		if err := f.drain(ctx); err != nil {
-			return err
+// nextCopy returns the type whose turn it is, if any can go on. Verdicts wait until no record is left over from before a restore,
+// but not for a type that cannot be read, since holdBack keeps back those that name it.
+func (f *follower) nextCopy() (next string) {
+	outdated := f.outdated()
+	rowsFirst := slices.ContainsFunc(outdated, func(name string) bool {
+		return name != request.VerdictType && (f.whyUnread(name) == nil || !f.mayDefer)
+	})
+	for _, name := range outdated {
+		if name == request.VerdictType && rowsFirst || f.whyNotCopied(name) != "" {
+			continue
 		}
-		if err := f.keepingLock(ctx, f.fence); err != nil {
-			return err
+		if f.copies[name] == nil {
+			return name
 		}
-		for _, name := range types {
-			if err := f.survey(ctx, name); err != nil {
-				return err
-			}
-		}
-		f.state.Survey = false
-	}
-	for _, name := range types {
-		f.log.Info("copying", "type", name)
-		delete(f.recopy, name)
-		if err := f.copyType(ctx, name); err != nil {
-			return err
-		}
-		if t := f.plan.Type(name); t == nil {
-			delete(f.state.Copied, name)
-		} else if !f.recopy[name] {
-			f.state.Copied[name] = t.Fingerprint()
-		}
-		if err := f.saveState(ctx); err != nil {
-			return err
+		if next == "" || f.copies[name].turn < f.copies[next].turn {
+			next = name
 		}
 	}
-	return nil
+	return next
 }
 
-// awaitWriters waits for the transactions that are writing to the tables. What they wrote before a table joined the publication is not streamed.
-func (f *follower) awaitWriters(ctx context.Context) error {
-	const query = `SELECT array_agg(virtualtransaction) FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY ($1)
-  AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND coalesce(virtualtransaction = ANY ($2), true)`
-	var open []string // at first, any
-	return f.poll(ctx, "waiting for open transactions on the published tables to end", func() (bool, error) {
-		if err := f.conn.QueryRow(ctx, query, f.plan.Relations(), open).Scan(&open); err != nil {
-			return false, err
+// copyOutdated is all the work of init and resync. They wait for locks and writers, and fail for any other trouble.
+func (f *follower) copyOutdated(ctx context.Context) error {
+	if err := f.planCopies(ctx); err != nil {
+		return err
+	}
+	return f.poll(ctx, "", func() (bool, error) {
+		for {
+			if err := f.lookAtWaits(ctx); err != nil {
+				return false, err
+			}
+			if err := cmp.Or(f.saveProgress(ctx), f.lastingTrouble()); err != nil {
+				return false, err
+			}
+			name := f.nextCopy()
+			if name == "" {
+				err := cmp.Or(f.keepUp(ctx), f.conn.Ping(ctx)) // an idle session would lose the lock
+				return len(f.outdated())+len(f.stalls) == 0, err
+			}
+			if err := f.copyStep(ctx, name); err != nil {
+				return false, err
+			}
 		}
-		return len(open) == 0, f.keepUp(ctx)
 	})
 }
 
-// copyType publishes every row of a type, and takes away the records of those that are gone.
-func (f *follower) copyType(ctx context.Context, name string) error {
-	var placed bool
-	if err := f.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM grouplog.placement WHERE type = $1)", name).Scan(&placed); err != nil {
-		return err
-	}
-	paged := func(publish func(context.Context, []source.Ref) error) func([]source.Ref) error {
-		return func(refs []source.Ref) error {
-			if err := publish(ctx, refs); err != nil {
-				return err
-			}
-			return f.keepUp(ctx)
+// copyStep takes a type's copy a little further.
+func (f *follower) copyStep(ctx context.Context, name string) (err error) {
+	t, c := f.plan.Type(name), f.copies[name]
+	if c == nil {
+		f.log.Info("copying", "type", name)
+		c = &copying{sweeping: t == nil}
+		f.copies[name] = c
+		if err := f.conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM grouplog.placement WHERE type = $1)", name).Scan(&c.first); err != nil {
+			return err
 		}
-	}
-	if err := f.eachBadRow(ctx, name, paged(f.publish)); err != nil {
-		return err
-	}
-	if t := f.plan.Type(name); t != nil {
-		publish := f.publish
-		if name == request.VerdictType {
-			publish = f.publishAfterStream
-		}
-		if err := t.EachRow(ctx, f.conn, paged(publish)); err != nil {
+		if err := f.eachBadRow(ctx, name, f.paged(ctx, f.publish)); err != nil {
 			return err
 		}
 	}
-	if err := f.drain(ctx); err != nil || !placed {
+	f.turns++
+	c.turn = f.turns
+	var done bool
+	if c.sweeping {
+		done, err = f.sweepSome(ctx, name, c)
+	} else {
+		done, err = f.copySome(ctx, t, c)
+	}
+	if f.stalled(err) {
+		return nil
+	}
+	if err != nil || f.copies[name] != c { // it may have been marked as outdated again
 		return err
 	}
-	if err := f.eachPlaced(ctx, name, paged(f.publishMoved)); err != nil {
-		return err
+	if !done {
+		progress := fmt.Sprintf(progressFormat, f.fingerprint(name), c.block, c.sweeping, c.swept)
+		f.afterFlights(func() {
+			if f.copies[name] == c {
+				f.state.Copied[name], f.progressed = progress, true
+			}
+		})
+		return nil
+	}
+	delete(f.copies, name)
+	if t == nil {
+		delete(f.state.Copied, name)
+	} else {
+		f.state.Copied[name] = t.Fingerprint
+	}
+	f.noteWaits()
+	return f.saveState(ctx)
+}
+
+// saveProgress stores how far the copies have been acknowledged.
+func (f *follower) saveProgress(ctx context.Context) error {
+	if !f.progressed {
+		return nil
+	}
+	f.progressed = false
+	return f.saveState(ctx)
+}
+
+// paged has the stream served between pages, so that a copy holds up no urgent change.
+func (f *follower) paged(ctx context.Context, publish func(context.Context, []source.Ref) error) func([]source.Ref) error {
+	return func(refs []source.Ref) error {
+		if err := publish(ctx, refs); err != nil {
+			return err
+		}
+		return f.keepUp(ctx)
+	}
+}
+
+func (f *follower) copySome(ctx context.Context, t *source.Type, c *copying) (done bool, err error) {
+	publish := f.publish
+	if t.Name == request.VerdictType {
+		publish = f.publishAfterStream
+	}
+	c.block, err = t.SomeRows(ctx, f.conn, c.block, f.paged(ctx, publish))
+	if err != nil {
+		return false, err
+	}
+	if c.block > 0 {
+		return false, f.flush(ctx)
+	}
+	c.sweeping = true
+	return c.first, f.drain(ctx)
+}
+
+func (f *follower) sweepSome(ctx context.Context, name string, c *copying) (done bool, err error) {
+	swept, publish := 0, f.paged(ctx, f.publishMoved)
+	err = f.eachPlaced(ctx, name, c.swept, sweepRows, func(refs []source.Ref) error {
+		swept, c.swept = swept+len(refs), refs[len(refs)-1].ID
+		return publish(refs)
+	})
+	if err != nil {
+		return false, err
+	}
+	if swept == sweepRows {
+		return false, f.flush(ctx)
 	}
 	if err := f.drain(ctx); err != nil {
-		return err
+		return false, err
 	}
 	// A record that another writer had moved keeps its id from its old region, until it has been deleted as above.
-	if err := f.eachBadRow(ctx, name, paged(f.publish)); err != nil {
-		return err
+	if err := f.eachBadRow(ctx, name, f.paged(ctx, f.publish)); err != nil {
+		return false, err
 	}
-	return f.drain(ctx)
+	return true, f.drain(ctx)
 }
 
 // publishAfterStream first publishes all that has been committed, since a verdict promises its tablet that its rows can be had.

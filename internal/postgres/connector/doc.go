@@ -7,10 +7,11 @@
 //
 //   - The table grouplog.placement lists every region that may hold a record of a row. A region is listed before a put is sent there,
 //     and until a delete has been acknowledged.
-//   - The slot is confirmed only up to changes whose rows have been published. So a successor publishes again whatever
+//   - The slot is confirmed only up to changes whose rows have been published, or are listed in grouplog.deferred, or whose type is due
+//     for a copy. So a successor publishes again whatever
 //     its predecessor may still have in flight, to the same regions, and the cluster then refuses the predecessor's uploads there.
 //   - Each batch is counted in PostgreSQL, then in the cluster's witness record, and only then sent. A database whose count
 //     is below the witness has lost something that tablets may have seen.
 //
-// The connector keeps nothing on its own disk. journal/postgres-rows.md has the options that were weighed.
+// The connector keeps nothing on its own disk. journal/postgres-rows.md and journal/postgres-schema.md have the options that were weighed.
 package connector

@@ -26,9 +26,13 @@ type follower struct {
 	*session
 	changes     *stream.Stream
 	takeover    takeover
-	taken       stream.LSN      // how far the stream has been published
-	unpublished int             // of the Changes that have been taken
-	recopy      map[string]bool // the types whose copy must start afresh
+	taken       stream.LSN          // how far the stream has been published
+	unpublished int                 // of the Changes that have been taken
+	turns       int                 // the steps that copies have taken
+	progressed  bool                // see saveProgress
+	writers     map[string][]string // see lookAtWriters
+	mended      time.Time           // when the plan's troubles were last looked into
+	unread      stream.LSN          // see lookAtSlot
 }
 
 // follow opens the stream for as long as work takes, and ends the work if the stream fails or the cluster is restored.
@@ -40,12 +44,15 @@ func (s *session) follow(ctx context.Context, work func(*follower, context.Conte
 	for _, w := range s.plan.Watches {
 		options.Watches = append(options.Watches, w.Watch)
 	}
-	f := &follower{session: s, takeover: takeover{rounds: s.plan.Depth()}, recopy: map[string]bool{}}
-	var database string
-	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", pg_current_wal_insert_lsn()::text, current_database()").Scan(&options.Slot, &f.takeover.until, &database); err != nil {
+	f := &follower{session: s, writers: map[string][]string{}, mended: time.Now()}
+	if err := f.takeover.begin(ctx, s.conn, s.plan.Depth()); err != nil {
 		return err
 	}
-	config, err := s.databaseConfig(source.Settings)
+	var database string
+	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", current_database()").Scan(&options.Slot, &database); err != nil {
+		return err
+	}
+	config, err := s.databaseConfig(source.Settings, ownSettings, s.amended) // the database's timeouts would end it amid every large transaction
 	if err != nil {
 		return err
 	}
@@ -79,14 +86,32 @@ func (f *follower) serve(ctx context.Context) (err error) {
 		requests.Go(func() { f.applyRequests(applying) })
 		requests.Go(func() { f.expireRequests(applying) })
 	}
-	if err := f.publishDeferred(ctx); err != nil {
+	if down := f.health.Unavailable; len(down) > 0 {
+		f.log.Warn("some shards are unavailable, so their regions' rows wait in grouplog.deferred", "shards", down)
+	}
+	if err := f.lookAtWriters(ctx); err != nil {
 		return err
 	}
-	upkeep, spacing := time.NewTicker(pingPeriod), time.NewTimer(0)
+	f.noteWaits()
+	if err := f.planCopies(ctx); err != nil {
+		return err
+	}
+	if err := f.publishDeferred(ctx, nil); err != nil {
+		return err
+	}
+	upkeep, waits, spacing := time.NewTicker(pingPeriod), time.NewTicker(lockPeriod), time.NewTimer(0)
 	defer upkeep.Stop()
+	defer waits.Stop()
 	defer spacing.Stop()
 	var ready <-chan struct{}
-	for err = f.copyOutdated(ctx); err == nil; {
+	now := make(chan struct{})
+	close(now)
+	for err == nil {
+		var step <-chan struct{}
+		due := f.nextCopy()
+		if due != "" {
+			step = now
+		}
 		select {
 		case <-spacing.C:
 			ready = f.changes.Ready()
@@ -96,10 +121,14 @@ func (f *follower) serve(ctx context.Context) (err error) {
 			err = f.take(ctx)
 		case <-f.landed():
 			err = f.settle(ctx)
+		case <-step:
+			err = f.copyStep(ctx, due)
+		case <-waits.C:
+			err = f.lookAtWaits(ctx)
 		case <-upkeep.C:
-			err = f.lookAround(ctx)
-			if err == nil && len(f.recopy) > 0 {
-				err = f.copyOutdated(ctx)
+			err = cmp.Or(f.saveProgress(ctx), f.lookAtSlot(ctx))
+			if err == nil {
+				err = f.lookAtSchema(ctx)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -149,21 +178,27 @@ func (f *follower) take(ctx context.Context) error {
 	return nil
 }
 
-// lookAround reads the catalog, since the stream does not tell of changes to it.
-func (s *session) lookAround(ctx context.Context) error {
-	outdated, err := s.plan.Outdated(ctx, s.conn)
-	if err != nil {
-		return err
-	}
-	if outdated {
-		return source.ErrOutdated
-	}
+// unreadSlack is WAL that may be flushed and yet not be streamed, as the start of a record is.
+const unreadSlack = 1 << 20
+
+// lookAtSlot measures the WAL that the slot holds. While PostgreSQL is still decoding much of that, no commit tells how late the stream is.
+// So the lag counts from when that WAL was seen.
+func (f *follower) lookAtSlot(ctx context.Context) error {
 	var held float64
-	const query = "SELECT coalesce(pg_current_wal_lsn() - restart_lsn, 0) FROM pg_replication_slots WHERE slot_name = " + slotName
-	if err := s.conn.QueryRow(ctx, query).Scan(&held); err != nil {
+	var end stream.LSN
+	const query = "SELECT coalesce(pg_current_wal_lsn() - restart_lsn, 0), pg_current_wal_flush_lsn()::text FROM pg_replication_slots WHERE slot_name = " + slotName
+	if err := f.conn.QueryRow(ctx, query).Scan(&held, &end); err != nil {
 		return err
 	}
-	s.metrics.heldWAL.Set(held)
+	f.metrics.heldWAL.Set(held)
+	switch {
+	case f.taken < f.unread:
+	case f.taken+unreadSlack < end:
+		f.unread = end - unreadSlack
+		f.metrics.oldestUnread.set(time.Now())
+	default:
+		f.metrics.oldestUnread.set(time.Time{})
+	}
 	return nil
 }
 
@@ -204,19 +239,15 @@ func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes) 
 	}
 	for i, watch := range f.plan.Watches {
 		for _, followers := range watch.Followers {
-			found, err := followers.Each(ctx, f.conn, changes.Touched[i].Keys, func(refs []source.Ref) error { return follow(ctx, refs) })
-			if err != nil {
+			if err := f.publishFollowers(ctx, &followers, followers.Parents(changes.Touched[i].Keys), follow); err != nil {
 				return err
-			}
-			if !found {
-				whole = append(whole, followers.Type.Name)
 			}
 		}
 	}
 	if err := f.markOutdated(ctx, whole); err != nil {
 		return err
 	}
-	if f.recopy[request.VerdictType] { // they are copied last, once no record is left over from before a restore
+	if f.state.Copied[request.VerdictType] == "" && f.copies[request.VerdictType] == nil { // they are copied last, once no record is left over from before a restore
 		verdicts = nil
 	}
 	if err := f.publish(ctx, verdicts); err != nil {

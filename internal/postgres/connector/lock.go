@@ -53,6 +53,9 @@ func (s *session) awaitLock(ctx context.Context) error {
 		if ready {
 			err = s.conn.QueryRow(ctx, try, publishingLock, idleTimeout).Scan(&locked)
 		}
+		if ready && !locked {
+			s.forgetWaits()
+		}
 		if offer := ready && !locked; err == nil && offer != offered {
 			offered = offer
 			_, err = s.conn.Exec(ctx, "SELECT set_config('application_name', CASE WHEN $1 THEN $2 ELSE $3 END, false)", offer, standbyName, Name)

@@ -25,6 +25,8 @@ type metrics struct {
 	oldest atomic.Int64
 	// oldestDeferred is likewise when a row was first held back for a shard.
 	oldestDeferred atomic.Int64
+	// These are since when a type has waited or been due for a copy, and since when the stream has been short of the WAL's end.
+	oldestType, oldestUnread moment
 	// These are when the oldest requests without a verdict came: of those that have yet to be tried, and of those in grouplog.waiting.
 	oldestQueued, oldestWaiting moment
 
@@ -66,7 +68,7 @@ func newMetrics() *metrics {
 	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
 	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
 	m.requests = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that have been decided."}, []string{"verdict"})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest commit that has been read and not yet published."}, m.lag)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest change that has not been published."}, m.lag)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "request_wait_seconds", Help: "Age of the oldest request that has no verdict."}, m.requestLag)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "blocked", Help: "Things that wait for a cause which the status gives, such as a type or the requests."},
 		func() float64 { return float64(len(m.listWaits())) })
@@ -120,6 +122,7 @@ func (m *metrics) fillIn(report *cluster.ConnectorReport, detailed bool) {
 }
 
 func (m *metrics) lag() (seconds float64) {
+	seconds = max(m.oldestType.age(), m.oldestUnread.age())
 	for _, oldest := range []int64{m.oldest.Load(), m.oldestDeferred.Load()} {
 		if oldest != 0 {
 			seconds = max(seconds, time.Since(time.UnixMicro(oldest)).Seconds())

@@ -94,15 +94,20 @@ func (s *session) watchCluster(ctx context.Context, database string) error {
 	}
 }
 
-// holdBack takes out of a batch the edits that must wait for a shard, and returns the others.
+// holdBack takes out of a batch the edits that must wait for a shard or a stalled type, and returns the others.
 // An applied request's verdict waits with the rows that it names, since it promises its tablet that those can be had.
 func (s *session) holdBack(ctx context.Context, batch *pgx.Batch, f *flight, edits []edit) ([]edit, error) {
-	if len(s.health.Unavailable) == 0 {
+	if len(s.health.Unavailable) == 0 && len(s.unreadTypes()) == 0 {
 		return edits, nil
 	}
 	early, err := s.earlyVerdicts(ctx, edits)
 	if err != nil {
 		return nil, err
+	}
+	if unread := s.unreadTypes(); len(early) > 0 && len(unread) > 0 { // the rows must go first, even if the type's copy has not come to them
+		const named = `SELECT e->>'type', e->>'id' FROM grouplog.request, jsonb_array_elements(edits) e WHERE verdict_id = ANY ($1) AND code IS NULL
+  AND e->>'type' = ANY ($2) AND octet_length(e->>'id') <= 512`
+		batch.Queue(deferring(named), early, unread)
 	}
 	var owed []source.Ref
 	edits = slices.DeleteFunc(edits, func(e edit) bool {
@@ -120,15 +125,12 @@ func (s *session) holdBack(ctx context.Context, batch *pgx.Batch, f *flight, edi
 		return true
 	})
 	if len(owed) > 0 {
-		types, ids := columnsOf(owed)
-		batch.Queue(`INSERT INTO grouplog.deferred SELECT DISTINCT type, id, term FROM unnest($1::text[], $2::text[]) owed(type, id), grouplog.progress
-ON CONFLICT (type, id) DO UPDATE SET term = excluded.term WHERE deferred.term <> excluded.term`, types, ids)
-		s.metrics.oldestDeferred.CompareAndSwap(0, time.Now().UnixMicro())
+		s.queueDeferred(batch, owed)
 	}
 	return edits, nil
 }
 
-// earlyVerdicts returns the ids of those among these edits whose requests have applied to a row that this term holds back.
+// earlyVerdicts returns the ids of those among these edits whose requests have applied to a row that this term holds back, or cannot read.
 func (s *session) earlyVerdicts(ctx context.Context, edits []edit) ([]string, error) {
 	var verdicts []string
 	var held []source.Ref
@@ -144,31 +146,8 @@ func (s *session) earlyVerdicts(ctx context.Context, edits []edit) ([]string, er
 	}
 	const query = `SELECT verdict_id FROM grouplog.request q WHERE verdict_id = ANY ($1) AND EXISTS (
   SELECT FROM jsonb_array_elements(CASE WHEN code IS NULL THEN edits END) e WHERE (e->>'type', e->>'id') IN (SELECT * FROM unnest($2::text[], $3::text[]))
-    OR (SELECT term FROM grouplog.deferred d WHERE d.type = e->>'type' AND d.id = e->>'id') = (SELECT term FROM grouplog.progress))`
+    OR e->>'type' = ANY ($4) OR (SELECT term FROM grouplog.deferred d WHERE d.type = e->>'type' AND d.id = e->>'id') = (SELECT term FROM grouplog.progress))`
 	types, ids := columnsOf(held)
-	rows, _ := s.conn.Query(ctx, query, verdicts, types, ids)
+	rows, _ := s.conn.Query(ctx, query, verdicts, types, ids, s.unreadTypes())
 	return pgx.CollectRows(rows, pgx.RowTo[string])
-}
-
-// publishDeferred publishes what earlier sessions have held back, the verdicts last.
-func (s *session) publishDeferred(ctx context.Context) error {
-	if down := s.health.Unavailable; len(down) > 0 {
-		s.log.Warn("some shards are unavailable, so their regions' rows wait in grouplog.deferred", "shards", down)
-	}
-	rows, _ := s.conn.Query(ctx, "SELECT type FROM grouplog.deferred GROUP BY type ORDER BY type = $1", request.VerdictType)
-	types, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for i := 0; i < len(types) && err == nil; i++ {
-		const ids = "SELECT id FROM grouplog.deferred WHERE type = ($1::text[])[1]"
-		err = source.EachID(ctx, s.conn, types[i], ids, func(refs []source.Ref) error { return s.publish(ctx, refs) })
-		if err == nil {
-			err = s.drain(ctx)
-		}
-	}
-	if err == nil && len(types) > 0 {
-		_, err = s.conn.Exec(ctx, "DELETE FROM grouplog.deferred WHERE term <> (SELECT term FROM grouplog.progress)")
-	}
-	if err == nil && len(s.health.Unavailable) == 0 {
-		s.metrics.oldestDeferred.Store(0)
-	}
-	return err
 }

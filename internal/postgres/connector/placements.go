@@ -2,6 +2,7 @@ package connector
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -61,7 +62,8 @@ func (s *session) placementsOf(ctx context.Context, rows []source.Row) (map[sour
 	return found, s.conn.SendBatch(ctx, &batch).Close()
 }
 
-// eachPlaced visits the rows of a type that may have records.
-func (s *session) eachPlaced(ctx context.Context, typ string, visit func([]source.Ref) error) error {
-	return source.EachID(ctx, s.conn, typ, "SELECT DISTINCT id FROM grouplog.placement WHERE type = ($1::text[])[1]", visit)
+// eachPlaced visits, in order, up to so many of a type's rows that may have records, and whose ids come after this one.
+func (s *session) eachPlaced(ctx context.Context, typ, after string, limit int, visit func([]source.Ref) error) error {
+	const query = "SELECT DISTINCT id FROM grouplog.placement WHERE type = ($1::text[])[1] AND id > ($1::text[])[2] ORDER BY id LIMIT "
+	return source.EachID(ctx, s.conn, typ, fmt.Sprint(query, limit), visit, after)
 }

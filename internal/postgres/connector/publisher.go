@@ -22,6 +22,8 @@ type publisher struct {
 	waiting []source.Ref
 	listed  map[source.Ref]bool // those of waiting
 	flights []*flight           // oldest first
+	copies  map[string]*copying // by type
+	stalls  map[string]stall
 	badRows int
 	puts    int64
 	// uncommitted is set if rows have been read since the last commit.
@@ -66,7 +68,7 @@ func (s *session) publishMoved(ctx context.Context, refs []source.Ref) error {
 	})
 	var moved []source.Ref
 	s.uncommitted = true
-	err := s.plan.Read(ctx, s.conn, refs, source.Places, func(rows []source.Row) error {
+	err := s.read(ctx, refs, source.Places, func(rows []source.Row) error {
 		bad, err := s.badAmong(ctx, refs)
 		if err != nil {
 			return err
@@ -102,7 +104,7 @@ func (s *session) flush(ctx context.Context) error {
 		return nil
 	}
 	s.waiting, s.listed = nil, nil
-	return s.plan.Read(ctx, s.conn, refs, source.Values, func(rows []source.Row) error { return s.launch(ctx, rows) })
+	return s.read(ctx, refs, source.Values, func(rows []source.Row) error { return s.launch(ctx, rows) })
 }
 
 // launch waits until there is room for another batch, and ships these rows.

@@ -53,7 +53,9 @@ func (c *Connector) Remove(ctx context.Context, operator *admin.Client) error {
 	giveUp := func(cause error) error {
 		return s.abandon(ctx, operator, own, fmt.Errorf("the connector and its slot are removed, but it could not publish the last rows and verdicts: %w", cause))
 	}
-	if _, err := source.Load(ctx, s.conn, &closed.Mapping, s.bindings); err != nil {
+	if plan, err := source.Load(ctx, s.conn, &closed.Mapping, s.bindings); err != nil {
+		return err
+	} else if err := plan.Trouble(); err != nil {
 		return giveUp(err)
 	}
 	if err := s.takeCharge(ctx, operator); err != nil {

@@ -364,7 +364,7 @@ func TestRowsThatAreReadDuringARewriteStayPublished(t *testing.T) {
 	_, err := migration.Exec(t.Context(), "BEGIN; ALTER TABLE work_order ALTER hours TYPE int")
 	must(t, err)
 	s.sql("UPDATE step SET note = 'new'")
-	s.awaitSQL("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted")
+	s.awaitSQL("SELECT count(*) > 0 FROM grouplog.deferred")
 	_, err = migration.Exec(t.Context(), "COMMIT")
 	must(t, err)
 	s.wantSoon(s.texts(utilityRecords)...)
@@ -376,7 +376,12 @@ func TestRowsThatAreReadDuringARewriteStayPublished(t *testing.T) {
 func TestACopyHoldsUpNoOtherChange(t *testing.T) {
 	// The copy of the long table stops at its first and at its last row, for as long as the test holds their locks.
 	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE long (id int PRIMARY KEY, v int); INSERT INTO long SELECT generate_series(1, 10001);
-CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT pg_advisory_xact_lock_shared(id) IS NULL WHERE id IN (1, 10001)'`,
+CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+  WHILE id IN (1, 10001) AND NOT pg_try_advisory_xact_lock_shared(id) LOOP -- a copy would give way to a wait for a lock
+    PERFORM set_config('application_name', 'at gate ' || id, true), pg_sleep(0.01);
+  END LOOP;
+  RETURN false;
+END$$`,
 		plain("v")+strings.ReplaceAll(plain("v"), "'t'", "'long'")+"where = 'gate(id)'").init()
 	s.run()
 	s.caughtUp()
@@ -385,7 +390,7 @@ CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT p
 	_, err := gates.Exec(t.Context(), "SELECT pg_advisory_lock(1), pg_advisory_lock(10001)")
 	must(t, err)
 	s.sql("VACUUM FULL long")
-	s.awaitSQL("SELECT count(*) > 0 FROM pg_locks WHERE objid = 1 AND NOT granted")
+	s.awaitSQL("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'at gate 1'")
 	s.sql("INSERT INTO t VALUES (1, 1)")
 	s.awaitSQL("SELECT sent_lsn >= '" + s.texts("SELECT pg_current_wal_flush_lsn()")[0] + "' AND reply_time > '" +
 		s.texts("SELECT now() + '1s'")[0] + "' FROM pg_stat_replication") // it has had time to read that

@@ -10,7 +10,7 @@ CREATE TABLE grouplog.connector (
   retired  jsonb,            -- the types that were once published, which a restored cluster may have
   mapping  jsonb NOT NULL,
   bindings jsonb NOT NULL,   -- what the mapping's names last stood for
-  copied   jsonb NOT NULL,   -- by type, the fingerprint of its tables when it was last copied whole
+  copied   jsonb NOT NULL,   -- by type, the fingerprint of its tables when it was last copied whole, or how far a copy has come
   survey   boolean NOT NULL  -- grouplog.placement may lack records that the cluster has
 );
 
@@ -33,7 +33,7 @@ CREATE TABLE grouplog.placement (
   PRIMARY KEY (id, type, region)
 );
 
--- The rows that a term could not publish whole, because a shard was unavailable.
+-- The rows that a term could not publish whole, because a shard was unavailable or a table could not be read.
 CREATE TABLE grouplog.deferred (
   type text COLLATE "C",
   id   text COLLATE "C",

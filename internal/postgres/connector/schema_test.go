@@ -11,11 +11,22 @@ func TestChangesOfSchemaThatStreamNothing(t *testing.T) {
 	const table = "CREATE TABLE t (id int PRIMARY KEY, v int, hidden boolean); INSERT INTO t VALUES (1, 1, false), (2, 2, true);"
 	const shown = "where = 'hidden IS NOT TRUE'"
 	for name, c := range map[string]struct{ schema, config, change, want string }{
-		"a renamed column's name is used again": {table, shown, "ALTER TABLE t RENAME hidden TO secret; ALTER TABLE t ADD hidden boolean; UPDATE t SET v = 3", `r/t/1  {"v":3}`},
 		"a view takes the table's name":         {table, shown, "ALTER TABLE t RENAME TO u; CREATE VIEW t AS TABLE u; UPDATE u SET v = 3", `r/t/1  {"v":3}`},
 		"all tables are in another publication": {table + "CREATE PUBLICATION replica FOR ALL TABLES", shown, "UPDATE t SET v = 3", `r/t/1  {"v":3}`},
 		"a function is replaced": {table + "CREATE FUNCTION f(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 1'", "where = 'f(v)'",
 			"CREATE OR REPLACE FUNCTION f(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 2'", `r/t/2  {"v":2}`},
+		"an inner function that is not immutable is replaced": {table + `CREATE FUNCTION g() RETURNS int STABLE RETURN 1;
+CREATE FUNCTION f(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 = g()'`, "where = 'f(v)'", "CREATE OR REPLACE FUNCTION g() RETURNS int STABLE RETURN 2", `r/t/2  {"v":2}`},
+		"a function's view is replaced": {table + "CREATE VIEW w AS SELECT 1 n; CREATE FUNCTION f(int) RETURNS boolean IMMUTABLE RETURN $1 = (TABLE w)", "where = 'f(v)'",
+			"CREATE OR REPLACE VIEW w AS SELECT 2 n", `r/t/2  {"v":2}`},
+		"two functions exchange their names": {table + "CREATE FUNCTION f(int) RETURNS boolean IMMUTABLE RETURN $1 = 1; CREATE FUNCTION g(int) RETURNS boolean IMMUTABLE RETURN $1 = 2",
+			"where = 'f(v)'", "ALTER FUNCTION f RENAME TO x; ALTER FUNCTION g RENAME TO f; ALTER FUNCTION x RENAME TO g", `r/t/2  {"v":2}`},
+		"an enum gets a cast to JSON": {"CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, v mood); INSERT INTO t VALUES (1, 'calm')", "",
+			"CREATE FUNCTION f(mood) RETURNS json RETURN '7'::json; CREATE CAST (mood AS json) WITH FUNCTION f", `r/t/1  {"v":7}`},
+		"a key and another column exchange their names": {"CREATE TABLE t (id int PRIMARY KEY, n int, v int); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 2, 1)", "",
+			"ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME n TO id; UPDATE t SET v = 3", `r/t/1  {"v":3}`},
+		"a key and another column exchange their names, and back": {"CREATE TABLE t (id int PRIMARY KEY, n int, v int); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 2, 1)", "",
+			"ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME n TO id; UPDATE t SET v = 3; ALTER TABLE t RENAME id TO n; ALTER TABLE t RENAME x TO id", `r/t/1  {"v":3}`},
 		"a function has no case for a row": {table + "CREATE FUNCTION f(n int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN CASE WHEN n < 4 THEN RETURN true; END CASE; END'",
 			"where = 'f(v)'", "UPDATE t SET v = v + 2", `r/t/1  {"v":3}`},
 		"a composite loses a member": {"CREATE TYPE pair AS (a int, b int); CREATE TABLE t (id int PRIMARY KEY, v pair); INSERT INTO t VALUES (1, (1, 2))", "",

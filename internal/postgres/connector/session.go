@@ -2,7 +2,6 @@ package connector
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"strings"
 	"sync/atomic"
@@ -120,10 +119,9 @@ func (s *session) begin(ctx context.Context) error {
 	if err := s.loadPlan(ctx); err != nil {
 		return err
 	}
-	if tables, published := s.plan.Tables(); !published { // one has been dropped and made again, or taken out
-		if err := s.setPublication(ctx, tables); err != nil {
-			return err
-		}
+	if changed, err := s.repairTables(ctx); err != nil {
+		return err
+	} else if changed {
 		if err := s.loadPlan(ctx); err != nil {
 			return err
 		}
@@ -131,7 +129,7 @@ func (s *session) begin(ctx context.Context) error {
 	for _, note := range s.plan.Notes {
 		s.log.Warn(note)
 	}
-	s.state.Format, s.state.Bindings = format, s.plan.Bindings()
+	s.state.Format, s.state.Bindings = format, s.plan.Bindings(s.state.Bindings)
 	if err := s.saveState(ctx); err != nil {
 		return err
 	}
@@ -147,7 +145,7 @@ func (s *session) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.publisher = &publisher{outlet: openOutlet(ctx, s.cluster, s.state, term)}
+	s.publisher = &publisher{outlet: openOutlet(ctx, s.cluster, s.state, term), copies: map[string]*copying{}, stalls: map[string]stall{}}
 	s.outlet.witnesses, s.outlet.majority, s.outlet.testify = witnesses, majority, s.testify
 	if err := s.countBadRows(ctx); err != nil {
 		return err
@@ -155,17 +153,6 @@ func (s *session) begin(ctx context.Context) error {
 	return s.keepingLock(ctx, func(context.Context) error {
 		return s.outlet.resetWitnesses(cluster.Testimony{Batches: batches, Term: int64(term)})
 	})
-}
-
-func (s *session) loadPlan(ctx context.Context) (err error) {
-	s.plan, err = source.Load(ctx, s.conn, &s.state.Mapping, s.state.Bindings)
-	return err
-}
-
-// setPublication leaves publish_via_partition_root off, since a TRUNCATE of one partition is not streamed with it.
-func (s *session) setPublication(ctx context.Context, tables []string) error {
-	_, err := s.conn.Exec(ctx, fmt.Sprintf("ALTER PUBLICATION %s SET TABLE %s", source.Publication, strings.Join(tables, ", ")))
-	return err
 }
 
 // await polls until a query gives true.

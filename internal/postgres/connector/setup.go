@@ -130,7 +130,19 @@ func (s *session) checkConfiguration(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.plan.CheckExpressions(ctx, s.conn)
+	for _, t := range s.plan.Types {
+		err := s.poll(ctx, "waiting for a locked table of the type "+t.Label, func() (bool, error) {
+			err := s.plan.Probe(ctx, s.conn, t, nil)
+			if codeOf(err) == lockNotAvailable {
+				return false, nil
+			}
+			return true, err
+		})
+		if err != nil {
+			return fmt.Errorf("type %s: %w", t.Label, err)
+		}
+	}
+	return nil
 }
 
 // checkReplication finds out now if the role or pg_hba.conf would keep the stream from opening.
@@ -191,7 +203,7 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 	for _, name := range s.plan.TypeNames() {
 		s.state.Copied[name] = ""
 	}
-	s.state.Format, s.state.Bindings, s.state.Survey = format, s.plan.Bindings(), s.state.Survey || resync
+	s.state.Format, s.state.Bindings, s.state.Survey = format, s.plan.Bindings(s.state.Bindings), s.state.Survey || resync
 	err = s.keepingLock(ctx, func(ctx context.Context) error { return s.addRules(ctx, operator, ruled) })
 	if err == nil {
 		err = s.saveState(ctx)
@@ -272,8 +284,7 @@ func (s *session) preparePublication(ctx context.Context, resync bool) error {
 	if err := s.conn.QueryRow(ctx, "SELECT oid FROM pg_publication WHERE pubname = $1", source.Publication).Scan(&s.state.Publication); err != nil {
 		return err
 	}
-	tables, _ := s.plan.Tables()
-	return s.setPublication(ctx, tables)
+	return s.setPublication(ctx, s.plan.Tables())
 }
 
 func (s *session) dropSlot(ctx context.Context) error {

@@ -51,9 +51,8 @@ CREATE TABLE other (id int PRIMARY KEY, v int)`, plain("v"))
 }
 
 func TestAChangedConfigurationTakesEffectThroughInit(t *testing.T) {
-	const other = "[[publish]]\ntable = 'other'\ntype = 'other'\nregion = \"'r'\"\ncolumns = ['v']\n"
 	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, v int, secret int); INSERT INTO t VALUES (1, 1, 1);
-CREATE TABLE other (id int PRIMARY KEY, v int); INSERT INTO other VALUES (1, 1)`, plain("v", "secret")+other).init()
+CREATE TABLE other (id int PRIMARY KEY, v int); INSERT INTO other VALUES (1, 1)`, plain("v", "secret")+otherTable).init()
 	s.run()
 	s.caughtUp()
 	old := s.config

@@ -18,6 +18,12 @@ type takeover struct {
 	replayed bool // changes have been published in this round
 }
 
+// begin starts it, or starts it again, for a plan of this depth.
+func (t *takeover) begin(ctx context.Context, conn *pgx.Conn, depth int) error {
+	t.rounds = depth
+	return conn.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&t.until)
+}
+
 // covers reports whether these changes' followers must be published whatever their placements say.
 func (t *takeover) covers(changes *stream.Changes) bool {
 	t.replayed = t.replayed || changes.First <= t.until
@@ -33,6 +39,5 @@ func (t *takeover) pass(ctx context.Context, conn *pgx.Conn, through stream.LSN)
 	if t.rounds == 0 {
 		return nil
 	}
-	t.rounds--
-	return conn.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&t.until)
+	return t.begin(ctx, conn, t.rounds-1)
 }

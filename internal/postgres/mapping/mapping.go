@@ -49,6 +49,8 @@ type Publish struct {
 type Related struct {
 	Rows
 	On map[string]string `toml:"on" json:"on"` // each of these columns equals that of the parent
+	// Place is an SQL expression over their own row, in place of the parent's. It is for rows that several parents share.
+	Place string `toml:"place" json:"place,omitempty"`
 }
 
 // Rows chooses rows and columns of a table.

@@ -5,52 +5,58 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// Publication is the name of the connector's publication.
-const Publication = "grouplog"
-
-// Binding is what a table's name, and those of its columns, last stood for. It counts for as long as that exists, so a rename changes nothing, even if the name is used again.
+// Binding is what a table's name, and those of its columns, last stood for. It counts for as long as that exists, so a rename changes nothing.
+// If another table or column takes the name meanwhile, only the operator knows which is meant.
 type Binding struct {
 	OID     uint32           `json:"oid"`
 	Columns map[string]int16 `json:"columns"`
+	// Awaited is the table's entry in the publication, once the transactions that wrote to it before that have ended.
+	Awaited uint32 `json:"awaited,omitempty"`
 }
 
 // table is what the catalog says of a table.
 type table struct {
-	OID       uint32
-	SQL       string // its present name, qualified and quoted
-	Name      string // alone, as in the mapping's expressions
-	Kind      string
-	Inherits  bool
-	Replaced  bool   // it has been renamed, and another table has its name
-	Attached  string // changes when a partition is attached, even one that was there before
-	Functions string // changes with the customer's immutable functions, if the mapping may call one
-	Columns   []column
-	Leaves    []leaf // those that hold its rows: itself, or its partitions
+	OID         uint32
+	SQL         string // its present name, qualified and quoted
+	Name        string // alone, as in the mapping's expressions
+	Kind        string
+	Inherits    bool
+	Replaced    bool   // it has been renamed, and another table has its name
+	Attached    string // changes when a partition is attached, even one that was there before
+	Definitions string // see definitionsSQL
+	Member      uint32 // its entry in the publication, or 0
+	Full        bool   // it has REPLICA IDENTITY FULL
+	Columns     []column
+	Leaves      []leaf // those that hold its rows: itself, or its partitions
 
-	bound map[string]column // the columns that the mapping may use, by the name that it has for them
+	bound   map[string]column // the columns that the mapping may use, by the name that it has for them
+	mapped  string            // the mapping's name for it
+	binding Binding
+	trouble string // why nothing can be read from it
 }
 
 type column struct {
-	Name   string
-	Number int16
-	Type   string // for a cast that takes every value: without a domain, length or precision
-	Shape  string // changes with anything that changes how its values read
-	Key    int    // its place in the primary key, from 1, or 0
+	Name     string
+	Number   int16
+	Version  string // of its row in the catalog
+	TypeOID  uint32
+	Declared string // its type as the table has it
+	Type     string // for a cast that takes every value: without a domain, length or precision
+	Shape    string // changes with anything that changes how its values read
+	Key      int    // its place in the primary key, from 1, or 0
 }
 
 type leaf struct {
 	OID      uint32
 	SQL      string
 	Logged   bool
-	File     uint32   // a new one tells of a rewrite, which changes values and streams nothing
-	Member   uint32   // its entry in the publication, or 0
+	File     uint32 // a new one tells of a rewrite, which changes values and streams nothing
+	Full     bool
 	Virtual  bool     // its replica identity has a virtual generated column
 	Identity []string // the columns whose old values a change shows
 }
@@ -62,13 +68,14 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
   'Name', (SELECT names[cardinality(names)] FROM parse_ident($1) names),
   'Replaced', EXISTS (SELECT FROM pg_class n WHERE n.oid = to_regclass($1) AND n.oid <> c.oid AND n.relkind IN ('r', 'p')),
   'Attached', (SELECT md5(string_agg(i.xmin::text, ' ' ORDER BY i.inhrelid)) FROM tree JOIN pg_inherits i ON i.inhrelid = tree.oid),
-  'Functions', (SELECT md5(string_agg(f.prosrc || coalesce(f.prosqlbody::text, ''), ' ' ORDER BY f.oid)) FROM pg_proc f
-    WHERE f.oid >= 16384 AND f.provolatile = 'i' AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proname = ANY ($4::text[]::name[]))),
+  'Definitions', (` + definitionsSQL + `), 'Full', c.relreplident = 'f',
+  'Member', (SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
   'Inherits', c.relkind = 'r' AND (SELECT count(*) > 1 FROM tree),
-  'Columns', (SELECT json_agg(json_build_object('Name', a.attname, 'Number', a.attnum, 
+  'Columns', (SELECT json_agg(json_build_object('Name', a.attname, 'Number', a.attnum, 'Version', a.xmin::text, 'TypeOID', a.atttypid::int8, 'Declared', format_type(a.atttypid, a.atttypmod),
       'Type', (WITH RECURSIVE base(oid, under) AS (SELECT t.oid, t.typbasetype UNION ALL SELECT b.oid, b.typbasetype FROM base JOIN pg_type b ON b.oid = under)
         SELECT format_type(oid, -1) FROM base WHERE under = 0) || CASE WHEN a.attcollation IN (0, 100) THEN '' ELSE ' COLLATE ' || a.attcollation::regcollation END,
       'Shape', concat_ws(' ', a.attnum, a.atttypid, a.atttypmod, a.attcollation,
+        (SELECT d.xmin FROM pg_attrdef d WHERE (d.adrelid, d.adnum, a.attgenerated) = (c.oid, a.attnum, 'v')),
         (WITH RECURSIVE part(oid) AS (SELECT t.oid UNION SELECT unnest(ARRAY[p.typelem, p.typbasetype] ||
             ARRAY(SELECT m.atttypid FROM pg_attribute m WHERE m.attrelid = p.typrelid AND m.attnum > 0)) FROM part JOIN pg_type p USING (oid))
           SELECT json_agg(ARRAY(SELECT e.enumlabel FROM pg_enum e WHERE e.enumtypid = p.oid ORDER BY e.oid) ||
@@ -78,7 +85,7 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
   'Leaves', (SELECT json_agg(json_build_object('OID', l.oid::int8, 'SQL', format('%s.%I', l.relnamespace::regnamespace, l.relname),
       'Logged', l.relkind = 'r' AND l.relpersistence = 'p', 'File', l.relfilenode::int8,
       'Virtual', l.relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = l.oid AND a.attgenerated = 'v'),
-      'Member', (SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
+      'Full', l.relreplident = 'f',
       'Identity', (SELECT json_agg(a.attname ORDER BY a.attnum) FROM pg_attribute a
         WHERE a.attrelid = l.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' AND (l.relreplident = 'f' OR EXISTS (
           SELECT FROM pg_index i WHERE i.indrelid = l.oid AND i.indimmediate AND a.attnum = ANY ((i.indkey::int2[])[:i.indnkeyatts - 1])
@@ -86,49 +93,83 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
     FROM tree JOIN pg_class l USING (oid) WHERE l.relkind <> 'p'))
 FROM root JOIN pg_class c USING (oid)`
 
-// loadTable reads a table from the catalog, and binds those of these names that are, or were, its columns.
+// loadTable reads a table from the catalog, and binds those of these names that are, or were, its columns. It fails only if the connection does.
 func loadTable(ctx context.Context, conn *pgx.Conn, name string, names []string, was Binding) (*table, error) {
 	t := new(table)
-	err := conn.QueryRow(ctx, tableQuery, name, was.OID, Publication, names).Scan(t)
+	err := conn.QueryRow(ctx, tableQuery, name, was.OID, Publication, names, slices.Collect(maps.Values(was.Columns))).Scan(t)
+	t.mapped, t.binding, t.bound = name, Binding{OID: was.OID, Columns: was.Columns}, map[string]column{}
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return nil, errors.New("there is no such table")
+		t.trouble = "there is no such table"
+	case refused(conn, err):
+		t.trouble = err.Error()
 	case err != nil:
 		return nil, err
-	case t.Kind != "r" && t.Kind != "p":
-		return nil, errors.New("it is not a table, so PostgreSQL does not stream its changes")
-	case t.Replaced:
-		return nil, fmt.Errorf("it has been renamed to %s, and another table has its name: run `grouplog postgres init` to publish the one that the configuration names", t.SQL)
-	case t.Inherits:
-		return nil, errors.New("other tables inherit from it, so its key is not unique: publish those under types of their own")
+	default:
+		t.trouble = t.whyUnfit()
 	}
-	for _, l := range t.Leaves {
-		if !l.Logged {
-			return nil, fmt.Errorf("%s is unlogged or foreign, so PostgreSQL does not stream its changes", l.SQL)
-		}
-		if l.Virtual {
-			return nil, fmt.Errorf("%s has REPLICA IDENTITY FULL and a virtual generated column, so PostgreSQL would refuse its updates if it were published", l.SQL)
-		}
+	if t.trouble != "" {
+		return t, nil
 	}
-	t.bound = map[string]column{}
+	t.binding = Binding{OID: t.OID, Columns: map[string]int16{}}
 	for _, name := range names {
 		at := slices.IndexFunc(t.Columns, func(c column) bool { return was.OID == t.OID && c.Number == was.Columns[name] })
 		if at < 0 {
 			at = slices.IndexFunc(t.Columns, func(c column) bool { return c.Name == name })
 		}
 		if at >= 0 {
-			t.bound[name] = t.Columns[at]
+			t.bound[name], t.binding.Columns[name] = t.Columns[at], t.Columns[at].Number
 		}
 	}
 	return t, nil
 }
 
-func (t *table) binding() Binding {
-	b := Binding{OID: t.OID, Columns: map[string]int16{}}
-	for name, c := range t.bound {
-		b.Columns[name] = c.Number
+const takeTheName = "To publish the one that has the name now, drop the old one or run `grouplog postgres init`"
+
+func (t *table) whyUnfit() string {
+	switch {
+	case t.Kind != "r" && t.Kind != "p":
+		return "it is not a table, so PostgreSQL does not stream its changes"
+	case t.Replaced:
+		return fmt.Sprintf("it has been renamed to %s, and another table has its name. %s", t.SQL, takeTheName)
+	case t.Inherits:
+		return "other tables inherit from it, so its key is not unique: publish those under types of their own"
 	}
-	return b
+	for _, l := range t.Leaves {
+		if !l.Logged {
+			return l.SQL + " is unlogged or foreign, so PostgreSQL does not stream its changes"
+		}
+		if l.Virtual {
+			return l.SQL + " has REPLICA IDENTITY FULL and a virtual generated column, so PostgreSQL would refuse its updates if it were published"
+		}
+	}
+	return ""
+}
+
+func (t *table) hasColumn(name string) bool {
+	return slices.ContainsFunc(t.Columns, func(c column) bool { return c.Name == name })
+}
+
+// checkNames fails if one of these words could mean two columns. The old one may be frozen, and the new one may be secret.
+func (t *table) checkNames(names ...string) error {
+	for _, name := range names {
+		old, bound := t.bound[name]
+		if bound && old.Name != name && t.hasColumn(name) {
+			return fmt.Errorf("the column %s.%s has been renamed to %s, and another column has its name. %s", t.Name, name, old.Name, takeTheName)
+		}
+	}
+	return nil
+}
+
+// Bindings returns what the mapping's names stand for. It keeps what earlier ones know of the tables' writers.
+func (p *Plan) Bindings(earlier map[string]Binding) map[string]Binding {
+	bindings := map[string]Binding{}
+	for name, t := range p.tables {
+		b := t.binding
+		b.Awaited = earlier[name].Awaited
+		bindings[name] = b
+	}
+	return bindings
 }
 
 func (t *table) boundNames() []string { return slices.Sorted(maps.Keys(t.bound)) }
@@ -141,7 +182,7 @@ func (t *table) key() []column {
 
 // checkIdentity fails unless every change shows the old values of these columns.
 // It also keeps a table with no replica identity out of the publication, where PostgreSQL would refuse its owner's updates.
-func (t *table) checkIdentity(columns []column) error {
+func (t *table) checkIdentity(columns ...column) error {
 	for _, l := range t.Leaves {
 		for _, c := range columns {
 			if !slices.Contains(l.Identity, c.Name) {
@@ -151,38 +192,6 @@ func (t *table) checkIdentity(columns []column) error {
 		}
 	}
 	return nil
-}
-
-// shape changes when the table's rows may have changed without a word in the stream.
-func (t *table) shape() string {
-	var b strings.Builder
-	fmt.Fprintln(&b, t.OID, t.Attached, t.Functions)
-	for _, name := range t.boundNames() {
-		fmt.Fprintf(&b, " %q %q", name, t.bound[name].Shape)
-	}
-	for _, c := range t.key() {
-		fmt.Fprintf(&b, " %q", c.Shape)
-	}
-	for _, l := range t.Leaves {
-		fmt.Fprint(&b, " ", l.OID, l.File, l.Member)
-	}
-	return b.String()
-}
-
-var word = regexp.MustCompile(`'[^']*'|"(?:[^"]|"")+"|[\pL_][\pL\pN_$]*`)
-
-// identifiers returns the words of an SQL expression, among which are the columns that it uses.
-func identifiers(expression string) (names []string) {
-	for _, w := range word.FindAllString(expression, -1) {
-		switch w[0] {
-		case '\'':
-		case '"':
-			names = append(names, strings.ReplaceAll(w[1:len(w)-1], `""`, `"`))
-		default:
-			names = append(names, strings.ToLower(w), w) // PostgreSQL folds only ASCII letters
-		}
-	}
-	return names
 }
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }

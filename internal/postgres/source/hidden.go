@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -15,11 +16,13 @@ func (n *node) shows(fields []string) bool {
 	})
 }
 
-// Shows reports whether a condition's row publishes its fields now, in a region that its author reads. It fails if the table stays locked.
+// Shows reports whether a condition's row publishes its fields now, in a region that its author reads.
+// While the type cannot be read, for whatever cause, it fails as for a lock.
 func (p *Plan) Shows(ctx context.Context, conn *pgx.Conn, c request.Condition, reads func(region string) bool) (bool, error) {
-	rows, _, err := p.read(ctx, conn, []Ref{{c.Type, c.ID}}, Places)
-	if CausedByData(err) {
-		return false, nil
+	var rows []Row
+	err := p.Read(ctx, conn, []Ref{{c.Type, c.ID}}, Places, func(read []Row) error { rows = read; return nil })
+	if stall, ok := errors.AsType[*Stall](err); ok {
+		return false, lockError(stall.Error())
 	}
 	return err == nil && slices.ContainsFunc(rows[0].Records, func(r Record) bool { return reads(r.Region) && r.node.shows(c.Fields) }), err
 }

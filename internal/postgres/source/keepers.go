@@ -36,6 +36,10 @@ func (p *Plan) addKeepers(ctx context.Context, conn *pgx.Conn) error {
 	for _, t := range p.Types {
 		byTable := map[string][]string{} // sections may spell its name in different ways, and each binds its own columns
 		for _, n := range t.nodes {
+			if t.Trouble != nil { // any keeper that it has must wait with it, or the files would be deleted
+				byTable[n.Table] = nil
+				continue
+			}
 			for _, f := range n.fields {
 				// An expression may fail on a row that is not published, so only the columns that it uses are searched.
 				for _, name := range identifiers(cmp.Or(n.Fields[f.name], quote(f.name))) {
@@ -46,15 +50,17 @@ func (p *Plan) addKeepers(ctx context.Context, conn *pgx.Conn) error {
 			}
 		}
 		for _, table := range slices.Sorted(maps.Keys(byTable)) {
-			files := fmt.Sprintf(keptSQL, strings.Join(byTable[table], ", "))
 			name := fmt.Sprintf("%s%x", keeperPrefix, xxhash.Sum64String(t.Name+"\x00"+table))
-			root := &mapping.Publish{
-				Rows:   mapping.Rows{Table: table, Type: name, Where: files + " IS NOT NULL", Fields: map[string]string{"files": files}},
-				Region: "'" + keeperRegion + "'",
+			if t.Trouble != nil {
+				p.Types = append(p.Types, &Type{Name: name, Label: t.Name, Trouble: t.Trouble})
+				continue
 			}
-			if _, err := p.addNode(ctx, conn, &node{Rows: &root.Rows, root: root}, nil, true); err != nil {
+			files := fmt.Sprintf(keptSQL, strings.Join(byTable[table], ", "))
+			rows := &mapping.Rows{Table: table, Type: name, Where: files + " IS NOT NULL", Fields: map[string]string{"files": files}}
+			if err := p.addNode(ctx, conn, &node{Rows: rows, region: "'" + keeperRegion + "'", place: "''"}, nil); err != nil {
 				return err
 			}
+			p.Type(name).Label = t.Name
 		}
 	}
 	return nil

@@ -3,17 +3,14 @@
 package source
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/grouplog/grouplog/internal/postgres/mapping"
 	"github.com/grouplog/grouplog/internal/postgres/stream"
@@ -30,13 +27,20 @@ type Plan struct {
 	names  map[string][]string
 	nodes  []*node
 	marks  bool // records say which requests they include
+	strict bool // every column must exist
 }
 
 // Type is the records of one type. They come from one table, and their ids are its primary key.
 type Type struct {
 	Name string
+	// Label is the name by which the mapping knows it: its own, or that of the type whose files it keeps.
+	Label string
 	// Follows is set if some of its rows take their place from another table's.
 	Follows bool
+	// Trouble says why the schema does not let it be published. It is then neither watched nor read.
+	Trouble error
+	// Fingerprint changes when its records may have changed without a word in the stream.
+	Fingerprint string
 
 	table *table
 	nodes []*node
@@ -53,13 +57,15 @@ type Watch struct {
 type node struct {
 	*mapping.Rows
 	number int
-	root   *mapping.Publish
-	parent *node
-	table  *table
+	// region and place are its own expressions. One that is empty is left to its parent.
+	region, place string
+	parent        *node
+	table         *table
 	// Each of columns equals the parent's column at the same index of parentColumns.
 	columns, parentColumns []column
 	fields                 []field // in order of name
 	recordsSQL, placesSQL  string
+	trouble                error // with where its rows go, which its related rows share
 }
 
 // chain lists the node and its ancestors.
@@ -70,16 +76,17 @@ func (n *node) chain() (nodes []*node) {
 	return nodes
 }
 
-// Load binds a mapping to the catalog. was is an earlier plan's Bindings. Without them, every name must be right.
+// Load binds a mapping to the catalog, and locks none of its tables. was is an earlier plan's Bindings.
+// Without them, every name must be right. With them, what is wrong is the Trouble of the types that it concerns.
 func Load(ctx context.Context, conn *pgx.Conn, m *mapping.Mapping, was map[string]Binding) (*Plan, error) {
-	p := &Plan{tables: map[string]*table{}, names: map[string][]string{}, marks: m.Answered() != nil}
+	p := &Plan{tables: map[string]*table{}, names: map[string][]string{}, marks: m.Answered() != nil, strict: was == nil}
 	roots := slices.Clone(m.Publish)
 	if p.marks {
 		roots = append(roots, verdicts)
 		p.names[marksTable] = marksColumns
 	}
 	for i := range roots {
-		p.addNames(&roots[i].Rows, identifiers(roots[i].Region+" "+roots[i].Place))
+		p.addNames(&roots[i].Rows, roots[i].Region, roots[i].Place)
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.names)) {
 		t, err := loadTable(ctx, conn, name, p.names[name], was[name])
@@ -88,13 +95,13 @@ func Load(ctx context.Context, conn *pgx.Conn, m *mapping.Mapping, was map[strin
 		}
 		p.tables[name] = t
 		for _, known := range t.boundNames() {
-			if now := t.bound[known].Name; now != known {
+			if now := t.bound[known].Name; now != known && t.checkNames(known) == nil {
 				p.Notes = append(p.Notes, fmt.Sprintf("table %s: the column %s has been renamed to %s, and is still published under its old name", name, known, now))
 			}
 		}
 	}
 	for i := range roots {
-		if _, err := p.addNode(ctx, conn, &node{Rows: &roots[i].Rows, root: &roots[i]}, nil, was == nil); err != nil {
+		if err := p.addNode(ctx, conn, &node{Rows: &roots[i].Rows, region: roots[i].Region, place: cmp.Or(roots[i].Place, "''")}, nil); err != nil {
 			return nil, err
 		}
 		if i == len(m.Publish)-1 {
@@ -103,93 +110,103 @@ func Load(ctx context.Context, conn *pgx.Conn, m *mapping.Mapping, was map[strin
 			}
 		}
 	}
-	if p.marks {
-		p.Watches = append(p.Watches, Watch{Watch: stream.Watch{Relations: []uint32{p.tables[marksTable].OID}, Columns: marksColumns}})
+	if err := p.Trouble(); err != nil && p.strict {
+		return nil, err
 	}
+	p.addWatches()
 	return p, nil
 }
 
 // addNames collects, for each table, the words that may name its columns.
-func (p *Plan) addNames(rows *mapping.Rows, more []string) {
-	more = slices.Concat(more, rows.Columns, identifiers(rows.Where))
-	for _, expression := range rows.Fields {
-		more = append(more, identifiers(expression)...)
-	}
+func (p *Plan) addNames(rows *mapping.Rows, expressions ...string) {
+	names := slices.Concat(rows.Columns, identifiers(slices.AppendSeq(append(expressions, rows.Where), maps.Values(rows.Fields))...))
 	for i, related := range rows.Related {
-		more = slices.AppendSeq(more, maps.Values(related.On))
-		p.addNames(&rows.Related[i].Rows, slices.Collect(maps.Keys(related.On)))
+		names = slices.AppendSeq(names, maps.Values(related.On))
+		p.names[related.Table] = slices.AppendSeq(p.names[related.Table], maps.Keys(related.On))
+		p.addNames(&rows.Related[i].Rows, related.Place)
 	}
-	p.names[rows.Table] = append(p.names[rows.Table], more...)
+	p.names[rows.Table] = append(p.names[rows.Table], names...)
 }
 
-// addNode adds a section and its related ones. It returns those of them that publish records.
-func (p *Plan) addNode(ctx context.Context, conn *pgx.Conn, n *node, on map[string]string, strict bool) (publishing []*node, err error) {
+// addNode adds a section and its related ones. It fails only if the connection does.
+func (p *Plan) addNode(ctx context.Context, conn *pgx.Conn, n *node, on map[string]string) error {
 	n.number, n.table = len(p.nodes), p.tables[n.Table]
 	p.nodes = append(p.nodes, n)
-	err = n.join(on)
-	if err == nil && n.Type != "" {
-		err = p.addRecords(ctx, conn, n, strict)
-		publishing = append(publishing, n)
+	ofTable := func(err error) error {
+		if err != nil {
+			err = fmt.Errorf("table %s: %w", n.Table, err)
+		}
+		return err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("table %s: %w", n.Table, err)
+	if n.parent != nil {
+		n.trouble = n.parent.trouble
+	}
+	if n.trouble == nil {
+		n.trouble = ofTable(n.route(ctx, conn, on))
+	}
+	trouble := n.trouble
+	if n.Type != "" {
+		t := p.Type(n.Type)
+		if t == nil {
+			t = &Type{Name: n.Type, Label: n.Type, table: n.table}
+			p.Types = append(p.Types, t)
+		}
+		t.nodes, t.Follows = append(t.nodes, n), t.Follows || n.parent != nil
+		if trouble == nil {
+			trouble = ofTable(p.addRecords(ctx, conn, t, n))
+		}
+		t.Trouble = cmp.Or(t.Trouble, trouble)
+	}
+	if trouble != nil && (conn.IsClosed() || ctx.Err() != nil) {
+		return trouble
 	}
 	for i, related := range n.Related {
-		child := &node{Rows: &n.Related[i].Rows, root: n.root, parent: n}
-		below, err := p.addNode(ctx, conn, child, related.On, strict)
-		if err != nil {
-			return nil, err
+		if err := p.addNode(ctx, conn, &node{Rows: &n.Related[i].Rows, place: related.Place, parent: n}, related.On); err != nil {
+			return err
 		}
-		watch := n.table.watch(child.parentColumns)
-		for _, follower := range below {
-			watch.Followers = append(watch.Followers, Followers{p.Type(follower.Type), followersSQL(child, follower), len(child.columns)})
-		}
-		p.Watches, publishing = append(p.Watches, watch), append(publishing, below...)
 	}
-	return publishing, nil
+	return nil
 }
 
-func (n *node) join(on map[string]string) error {
+// route binds and checks all that decides whether the node's rows are published, and where.
+func (n *node) route(ctx context.Context, conn *pgx.Conn, on map[string]string) error {
+	if n.table.trouble != "" {
+		return errors.New(n.table.trouble)
+	}
 	for _, name := range slices.Sorted(maps.Keys(on)) {
 		own, found := n.table.bound[name]
 		parents, parentHas := n.parent.table.bound[on[name]]
 		if !found || !parentHas {
 			return fmt.Errorf("it needs a column %s, and its parent %s a column %s", name, n.parent.Table, on[name])
 		}
+		if err := cmp.Or(n.table.checkNames(name), n.parent.table.checkNames(on[name]), n.parent.table.checkIdentity(parents)); err != nil {
+			return err
+		}
 		n.columns, n.parentColumns = append(n.columns, own), append(n.parentColumns, parents)
 	}
-	if n.parent == nil {
-		return nil
-	}
-	return n.parent.table.checkIdentity(n.parentColumns)
+	return n.checkExpressions(ctx, conn, n.Where, n.region, n.place)
 }
 
-func (p *Plan) addRecords(ctx context.Context, conn *pgx.Conn, n *node, strict bool) error {
+func (p *Plan) addRecords(ctx context.Context, conn *pgx.Conn, t *Type, n *node) error {
 	key := n.table.key()
 	if len(key) == 0 {
 		return errors.New("it needs a primary key, which becomes its records' id")
 	}
-	if err := n.table.checkIdentity(key); err != nil {
-		return err
-	}
-	t := p.Type(n.Type)
-	if t == nil {
-		t = &Type{Name: n.Type, table: n.table}
-		watch := n.table.watch(key)
-		watch.Type = t
-		p.Types, p.Watches = append(p.Types, t), append(p.Watches, watch)
-	}
 	if t.table.OID != n.table.OID {
 		return fmt.Errorf("the type %s already comes from %s, whose ids may be the same", t.Name, t.table.SQL)
 	}
-	t.nodes, t.Follows = append(t.nodes, n), t.Follows || n.parent != nil
-
+	if err := cmp.Or(n.table.checkIdentity(key...), n.table.checkNames(n.Columns...)); err != nil {
+		return err
+	}
+	if err := n.checkExpressions(ctx, conn, slices.Sorted(maps.Values(n.Fields))...); err != nil {
+		return err
+	}
 	expressions := map[string]string{}
 	maps.Copy(expressions, n.Fields)
 	for _, name := range n.Columns {
 		if _, found := n.table.bound[name]; found {
 			expressions[name] = quote(name)
-		} else if strict {
+		} else if p.strict {
 			return fmt.Errorf("there is no column %q", name)
 		} else {
 			p.Notes = append(p.Notes, fmt.Sprintf("table %s: the column %s has been dropped, and its field is left out", n.Table, name))
@@ -199,11 +216,35 @@ func (p *Plan) addRecords(ctx context.Context, conn *pgx.Conn, n *node, strict b
 		return err
 	}
 	n.recordsSQL, n.placesSQL = n.selectSQL(n.fields), n.selectSQL(nil)
-	_, err := conn.PgConn().Prepare(ctx, "", n.recordsSQL, nil)
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == "42702" { // ambiguous: see selectSQL
-		return fmt.Errorf("an expression uses a table's name, and that table has no such column: %w", err)
+	return nil
+}
+
+// addWatches watches the keys of the types that have no trouble, and the columns by which they join their parents.
+func (p *Plan) addWatches() {
+	below := map[*node][]Followers{}
+	for _, t := range p.Types {
+		if t.Trouble != nil {
+			continue
+		}
+		watch := t.table.watch(t.table.key())
+		watch.Type, t.Fingerprint = t, t.fingerprint()
+		p.Watches = append(p.Watches, watch)
+		for _, n := range t.nodes {
+			for child := n; child.parent != nil; child = child.parent {
+				below[child] = append(below[child], followersOf(t, child, n))
+			}
+		}
 	}
-	return err
+	for _, child := range p.nodes {
+		if below[child] != nil {
+			watch := child.parent.table.watch(child.parentColumns)
+			watch.Followers = below[child]
+			p.Watches = append(p.Watches, watch)
+		}
+	}
+	if p.marks {
+		p.Watches = append(p.Watches, Watch{Watch: stream.Watch{Relations: []uint32{p.tables[marksTable].OID}, Columns: marksColumns}})
+	}
 }
 
 func (t *table) watch(columns []column) (w Watch) {
@@ -232,6 +273,14 @@ func (p *Plan) TypeNames() (names []string) {
 	return names
 }
 
+// Trouble returns the first type's that has one.
+func (p *Plan) Trouble() (err error) {
+	for _, t := range p.Types {
+		err = cmp.Or(err, t.Trouble)
+	}
+	return err
+}
+
 // Depth is the most parents that a section has above it.
 func (p *Plan) Depth() (depth int) {
 	for _, n := range p.nodes {
@@ -240,88 +289,14 @@ func (p *Plan) Depth() (depth int) {
 	return depth
 }
 
-// Bindings returns what the mapping's names stand for.
-func (p *Plan) Bindings() map[string]Binding {
-	bindings := map[string]Binding{}
-	for name, t := range p.tables {
-		bindings[name] = t.binding()
-	}
-	return bindings
-}
-
-// Outdated reports whether the catalog has changed since the plan was made.
-func (p *Plan) Outdated(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	for name, t := range p.tables {
-		now, err := loadTable(ctx, conn, name, p.names[name], t.binding())
-		if err != nil {
-			return true, fmt.Errorf("table %s: %w", name, err)
-		}
-		if !reflect.DeepEqual(now, t) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// Fingerprint changes when the type's records may have changed without a word in the stream.
-func (t *Type) Fingerprint() string {
-	sum := sha256.New()
+// tables lists those from which the type is read: its own, and its parents'.
+func (t *Type) tables() (tables []*table) {
 	for _, n := range t.nodes {
 		for _, link := range n.chain() {
-			fmt.Fprintln(sum, link.table.shape())
-		}
-		if slices.ContainsFunc(n.fields, func(f field) bool { return f.respelled }) {
-			fmt.Fprintln(sum, "respelled")
-		}
-	}
-	return fmt.Sprintf("%x", sum.Sum(nil)[:16])
-}
-
-// Tables returns the names of the tables that the publication must have, and whether it has them all.
-func (p *Plan) Tables() (names []string, published bool) {
-	published = true
-	for _, t := range p.tables {
-		names = append(names, t.SQL)
-		published = published && !slices.ContainsFunc(t.Leaves, func(l leaf) bool { return l.Member == 0 })
-	}
-	slices.Sort(names)
-	return slices.Compact(names), published
-}
-
-// Relations returns every table and partition that holds the plan's rows.
-func (p *Plan) Relations() (oids []uint32) {
-	for _, t := range p.tables {
-		oids = append(oids, t.watch(nil).Relations...)
-	}
-	return oids
-}
-
-// CheckExpressions refuses an expression that can change while its row does not, since nothing would publish that.
-// PostgreSQL asks the same of an index's expressions, so it is asked to make one, on an empty copy of the table.
-func (p *Plan) CheckExpressions(ctx context.Context, conn *pgx.Conn) error {
-	for _, n := range p.nodes {
-		if strings.HasPrefix(n.Type, keeperPrefix) { // it has only the other sections' expressions
-			continue
-		}
-		expressions := append(slices.Sorted(maps.Values(n.Fields)), n.Where)
-		if n.parent == nil {
-			expressions = append(expressions, n.root.Region, n.root.Place)
-		}
-		for _, expression := range expressions {
-			if expression == "" {
-				continue
-			}
-			err := conn.PgConn().ExecBatch(ctx, statements("BEGIN",
-				fmt.Sprintf("CREATE TEMPORARY TABLE %s AS %s WITH NO DATA", quote(n.table.Name), n.table.boundSQL()),
-				fmt.Sprintf("CREATE INDEX ON pg_temp.%s ((%s IS NULL))", quote(n.table.Name), enclose(expression)))).Close()
-			if _, failed := conn.Exec(ctx, "ROLLBACK"); failed != nil {
-				return failed
-			}
-			if err != nil {
-				return fmt.Errorf("table %s: %q must depend only on the row's own columns, as an index's expression does: "+
-					"no subquery, no clock, and only immutable functions. PostgreSQL says: %w", n.Table, expression, err)
+			if !slices.Contains(tables, link.table) {
+				tables = append(tables, link.table)
 			}
 		}
 	}
-	return nil
+	return tables
 }

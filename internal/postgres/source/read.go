@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,17 +68,24 @@ const OwnRegions = "_postgres"
 // readBytes bounds the records that are read at once, unless they are one row's.
 const readBytes = 16 << 20
 
-// Read visits what these distinct rows publish now, in order and in parts that fit in memory.
-// Rows that fit in one part, and have no problem, are read in one snapshot.
+// Read visits what these distinct rows publish now, in parts that fit in memory. Verdicts that come last are visited last.
+// Rows that fit in one part, and have no problem, are read in one snapshot. It ends with a Stall at a type that cannot be read.
 func (p *Plan) Read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Detail, visit func([]Row) error) error {
 	var part []Row
 	held := 0
 	for todo := [][]Ref{refs}; len(todo) > 0; {
 		refs, todo = todo[0], todo[1:]
 		rows, size, err := p.read(ctx, conn, refs, detail)
-		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == lockNotAvailable {
-			todo = slices.Insert(todo, 0, refs)
-			continue
+		if !errors.As(err, new(*Stall)) && refused(conn, err) {
+			if types := byType(refs); len(types) > 1 {
+				todo = append(types, todo...)
+				continue
+			}
+			err = p.blame(ctx, conn, p.Type(refs[0].Type), err)
+		}
+		if stall, ok := errors.AsType[*Stall](err); ok {
+			stall.Rows, stall.Unread = refs, slices.Concat(refsOf(part), refs, slices.Concat(todo...))
+			return stall
 		}
 		if pieces := max(2, 1+size/(readBytes/2)); len(refs) > 1 && (CausedByData(err) || size > readBytes) {
 			todo = append(slices.Collect(slices.Chunk(refs, (len(refs)+pieces-1)/pieces)), todo...)
@@ -100,6 +108,33 @@ func (p *Plan) Read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Deta
 	return nil
 }
 
+func refsOf(rows []Row) (refs []Ref) {
+	for _, row := range rows {
+		refs = append(refs, row.Ref)
+	}
+	return refs
+}
+
+// byType divides rows by their types, in the order in which those first come.
+func byType(refs []Ref) (types [][]Ref) {
+	for _, ref := range refs {
+		at := slices.IndexFunc(types, func(of []Ref) bool { return of[0].Type == ref.Type })
+		if at < 0 {
+			at, types = len(types), append(types, nil)
+		}
+		types[at] = append(types[at], ref)
+	}
+	return types
+}
+
+// blame makes a Stall of a refusal, unless some row's values have caused it. A statement that a migration has broken must withdraw no records.
+func (p *Plan) blame(ctx context.Context, conn *pgx.Conn, t *Type, refusal error) error {
+	if !CausedByData(refusal) {
+		return t.stall(conn, refusal)
+	}
+	return cmp.Or(p.tryStatements(ctx, conn, t), refusal)
+}
+
 // failedRow tells a row that cannot be read from an id that is no value of the key's type, and so names no row.
 func (p *Plan) failedRow(ctx context.Context, conn *pgx.Conn, ref Ref, cause error) ([]Row, error) {
 	key := p.Type(ref.Type).table.key()
@@ -114,16 +149,12 @@ func (p *Plan) failedRow(ctx context.Context, conn *pgx.Conn, ref Ref, cause err
 	return []Row{{Ref: ref, Problem: failure.Message}}, err
 }
 
-const lockNotAvailable = "55P03"
-
 // reading is one snapshot's queries, and what they have given.
 type reading struct {
 	rows    []Row
 	index   map[Ref]*Row
 	size    int
 	queries []query
-	// outdated is set if a name in the queries has come to mean another table or column.
-	outdated bool
 }
 
 type query struct {
@@ -141,29 +172,7 @@ func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Deta
 		r.rows[i].Ref, r.index[ref] = ref, &r.rows[i]
 		ids[ref.Type] = append(ids[ref.Type], ref.ID)
 	}
-	var tables []string
-	for _, t := range p.Types {
-		if len(ids[t.Name]) == 0 {
-			continue
-		}
-		tables = append(tables, r.askForRecords(conn, t, ids[t.Name], detail)...)
-		if p.marks && detail >= Values && t.Name != request.VerdictType {
-			r.askForMarks(conn, t, ids[t.Name])
-		}
-	}
-	if len(tables) == 0 {
-		return r.rows, 0, nil
-	}
-	for _, t := range p.tables {
-		if slices.Contains(tables, t.SQL) {
-			r.askAboutNames(conn, t)
-		}
-	}
-	err := r.run(ctx, conn, tables)
-	if r.outdated {
-		err = ErrOutdated
-	}
-	if err != nil {
+	if err := p.ask(ctx, conn, r, ids, detail); err != nil {
 		return nil, 0, err
 	}
 	for i := range r.rows {
@@ -176,50 +185,29 @@ func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Deta
 	return r.rows, r.size, nil
 }
 
-// ErrOutdated says that the plan must be made again.
-var ErrOutdated = errors.New("a published table has been altered")
-
-// askAboutNames checks first, under the queries' own lock, that their names mean what they did. A filter could otherwise read another column.
-func (r *reading) askAboutNames(conn *pgx.Conn, t *table) {
-	var columns []string
-	for _, c := range t.bound {
-		columns = append(columns, fmt.Sprintf("%d %d %s", t.OID, c.Number, c.Name))
-	}
-	r.queries = slices.Insert(r.queries, 0, query{
-		sql:    "SELECT unnest($2::text[]) EXCEPT SELECT concat_ws(' ', attrelid, attnum, attname) FROM pg_attribute WHERE attrelid = to_regclass(($1::text[])[1])",
-		values: given{{t.SQL}, columns}.encode(conn),
-		take:   func([][]byte) { r.outdated = true },
-	})
-}
-
-// run locks the tables before it takes its snapshot, in which a table that was rewritten meanwhile would look empty.
-// It gives way sooner than PostgreSQL looks for deadlocks, so that it never fails a migration.
-func (r *reading) run(ctx context.Context, conn *pgx.Conn, tables []string) error {
-	batch := statements("BEGIN ISOLATION LEVEL REPEATABLE READ", "SET LOCAL lock_timeout = '400ms'", "LOCK "+strings.Join(tables, ", ")+" IN ACCESS SHARE MODE")
-	for _, q := range r.queries {
-		batch.ExecParams(q.sql, q.values, nil, binary, q.formats)
-	}
-	batch.ExecParams("COMMIT", nil, nil, nil, nil)
-	results := conn.PgConn().ExecBatch(ctx, batch)
-	for queries := r.queries; results.NextResult(); {
-		result := results.ResultReader()
-		if len(result.FieldDescriptions()) > 0 {
-			for result.NextRow() {
-				queries[0].take(result.Values())
-			}
-			queries = queries[1:]
+// ask reads the rows with these ids, by type.
+func (p *Plan) ask(ctx context.Context, conn *pgx.Conn, r *reading, ids map[string][]string, detail Detail) error {
+	var tables []*table
+	for _, t := range p.Types {
+		if _, asked := ids[t.Name]; !asked {
+			continue
 		}
-		_, _ = result.Close() // results.Close has the error
+		if t.Trouble != nil {
+			return &Stall{Type: t, Cause: t.Trouble}
+		}
+		r.askForRecords(conn, t, ids[t.Name], detail)
+		if p.marks && detail >= Values && t.Name != request.VerdictType {
+			r.askForMarks(conn, t, ids[t.Name])
+		}
+		tables = append(tables, slices.DeleteFunc(t.tables(), func(other *table) bool { return slices.Contains(tables, other) })...)
 	}
-	err := results.Close()
-	if err != nil && !conn.IsClosed() {
-		return errors.Join(err, conn.PgConn().Exec(ctx, "ROLLBACK").Close())
+	if len(tables) == 0 {
+		return nil
 	}
-	return err
+	return runLocked(ctx, conn, tables, r.queries...)
 }
 
-// askForRecords returns the tables that its queries read.
-func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, detail Detail) (tables []string) {
+func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, detail Detail) {
 	columns := len(t.table.key())
 	keys := make(given, columns)
 	for _, id := range ids {
@@ -246,11 +234,7 @@ func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, detail De
 				}
 			}})
 		}
-		for _, link := range n.chain() {
-			tables = append(tables, link.table.SQL)
-		}
 	}
-	return tables
 }
 
 func (r *reading) add(row *Row, t *Type, add Record, values [][]byte) {
@@ -286,7 +270,7 @@ func (r *reading) add(row *Row, t *Type, add Record, values [][]byte) {
 	case row.Records[at].node != add.node: // either choice could show one audience the other's columns
 		row.Problem = fmt.Sprintf("two sections of the configuration put it in the region %q", add.Region)
 	case add.Place != row.Records[at].Place:
-		row.crowded = fmt.Sprintf("its parents give it several places in the region %q, and it is only at the first: crews that share rows need regions of their own", add.Region)
+		row.crowded = fmt.Sprintf("its parents give it several places in the region %q, and it is only at the first: give its section a `place` that the crews share", add.Region)
 		if add.Place < row.Records[at].Place {
 			row.Records[at] = add
 		}

@@ -28,10 +28,21 @@ func statements(texts ...string) *pgconn.Batch {
 	return batch
 }
 
-// boundSQL selects the table's columns under the mapping's names for them.
-func (t *table) boundSQL() string {
-	columns := list(t.boundNames(), ", ", func(_ int, name string) string { return quote(t.bound[name].Name) + " AS " + quote(name) })
-	return fmt.Sprintf("SELECT %s FROM %s", columns, t.SQL)
+// emptyRowSQL gives a NULL for each of the table's columns, under the mapping's name for it. Unlike the table, that needs no lock.
+func (t *table) emptyRowSQL() (columns []string) {
+	for _, name := range t.boundNames() {
+		columns = append(columns, fmt.Sprintf("NULL::%s AS %s", t.bound[name].Declared, quote(name)))
+	}
+	return columns
+}
+
+// scopeSQL is what the mapping's expressions see of the table, given its columns.
+func (t *table) scopeSQL(columns []string) string {
+	// The table's bare name would stand for the whole row, with other audiences' columns. Two columns of that name make it an error.
+	if _, isColumn := t.bound[t.Name]; !isColumn {
+		columns = append(columns, slices.Repeat([]string{"NULL AS " + quote(t.Name)}, 2)...)
+	}
+	return fmt.Sprintf("(SELECT %s) %s", strings.Join(columns, ", "), quote(t.Name))
 }
 
 // givenSQL is a table of the statement's parameters, one list of texts for each column.
@@ -66,27 +77,26 @@ func (n *node) selectSQL(fields []field) string {
 	key := n.table.key()
 	found, from := []string{n.keySQL()}, joinedSQL(n, key, key)
 	var scopes, conditions []string
+	placed := false // the nearest section that gives a place decides
 	for _, link := range n.chain() {
 		var columns []string
 		for i, name := range link.table.boundNames() {
 			found = append(found, fmt.Sprintf("t%d.%s AS c%[1]d_%[3]d", link.number, quote(link.table.bound[name].Name), i))
 			columns = append(columns, fmt.Sprintf("found.c%d_%d AS %s", link.number, i, quote(name)))
 		}
-		// The table's bare name would stand for the whole row, with other audiences' columns. Two columns of that name make it an error.
-		if _, isColumn := link.table.bound[link.table.Name]; !isColumn {
-			columns = append(columns, slices.Repeat([]string{"NULL AS " + quote(link.table.Name)}, 2)...)
-		}
 		values := []string{enclose(cmp.Or(link.Where, "true")) + " AS _shown"}
 		if link.parent != nil {
 			from += fmt.Sprintf(" JOIN %s t%d ON %s", link.parent.table.SQL, link.parent.number, link.onSQL())
 		} else {
-			values = append(values, enclose(n.root.Region)+"::text AS _region", enclose(cmp.Or(n.root.Place, "''"))+"::text AS _place")
+			values = append(values, enclose(link.region)+"::text AS _region")
+		}
+		if link.place != "" && !placed {
+			values, placed = append(values, enclose(link.place)+"::text AS _place"), true
 		}
 		for i := 0; link == n && i < len(fields); i++ {
 			values = append(values, fmt.Sprintf("%s AS _f%d", fields[i].sql, i))
 		}
-		scopes = append(scopes, fmt.Sprintf("LATERAL (SELECT %s FROM (SELECT %s) %s) e%d",
-			strings.Join(values, ", "), strings.Join(columns, ", "), quote(link.table.Name), link.number))
+		scopes = append(scopes, fmt.Sprintf("LATERAL (SELECT %s FROM %s) e%d", strings.Join(values, ", "), link.table.scopeSQL(columns), link.number))
 		conditions = append(conditions, fmt.Sprintf("e%d._shown", link.number))
 	}
 	return fmt.Sprintf("SELECT %s, _region, _place%s FROM (SELECT %s FROM %s OFFSET 0) found, %s WHERE %s",

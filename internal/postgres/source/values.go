@@ -33,12 +33,12 @@ type field struct {
 func (n *node) describeFields(ctx context.Context, conn *pgx.Conn, expressions map[string]string) error {
 	names := slices.Sorted(maps.Keys(expressions))
 	values := list(names, ", ", func(_ int, name string) string { return enclose(expressions[name]) })
-	described, err := conn.PgConn().Prepare(ctx, "", fmt.Sprintf("SELECT %s FROM (%s) %s", values, n.table.boundSQL(), quote(n.table.Name)), nil)
+	described, err := n.table.describe(ctx, conn, values)
 	if err != nil {
 		return err
 	}
 	for i, name := range names {
-		typ, err := describeType(ctx, conn, described.Fields[i].DataTypeOID)
+		typ, err := describeType(ctx, conn, described[i].DataTypeOID)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,71 @@
+package source
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Publication is the name of the connector's publication.
+const Publication = "grouplog"
+
+// Member is a table of the plan, as the publication has it.
+type Member struct {
+	Name      string   // in the mapping
+	Entry     uint32   // its entry in the publication, or 0
+	Relations []uint32 // itself, or its partitions
+}
+
+// Members lists the tables from which the type is read.
+func (t *Type) Members() (members []Member) {
+	for _, table := range t.tables() {
+		members = append(members, Member{table.mapped, table.Member, table.watch(nil).Relations})
+	}
+	return members
+}
+
+// Tables returns the names of the tables that the publication must have.
+func (p *Plan) Tables() (names []string) {
+	for _, t := range p.tables {
+		names = append(names, t.SQL)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Repairs returns the statements that would let the tables be streamed again, or stop the publication from harming one.
+func (p *Plan) Repairs() (statements []string) {
+	for _, name := range slices.Sorted(maps.Keys(p.tables)) {
+		t := p.tables[name]
+		// PostgreSQL refuses the customer's own updates of a published table that has no replica identity.
+		harmed := slices.ContainsFunc(t.Leaves, func(l leaf) bool { return len(l.Identity) == 0 || l.Virtual })
+		if t.Member != 0 && harmed {
+			statements = append(statements, fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE %s", Publication, t.SQL))
+		} else if t.Member == 0 && !harmed && t.trouble == "" {
+			statements = append(statements, fmt.Sprintf("ALTER PUBLICATION %s ADD TABLE %s", Publication, t.SQL))
+		}
+		// A new partition does not inherit the replica identity that a join needs.
+		if p.lacksIdentity(t) && (t.Full || slices.ContainsFunc(t.Leaves, func(l leaf) bool { return l.Full })) {
+			for _, l := range t.Leaves {
+				if !l.Full {
+					statements = append(statements, fmt.Sprintf("ALTER TABLE %s REPLICA IDENTITY FULL", l.SQL))
+				}
+			}
+		}
+	}
+	return statements
+}
+
+// lacksIdentity reports whether a change to the table would not show a column that related rows join.
+func (p *Plan) lacksIdentity(t *table) bool {
+	for _, n := range p.nodes {
+		for _, related := range n.Related {
+			for _, name := range related.On {
+				if c, bound := t.bound[name]; n.table == t && bound && t.checkIdentity(c) != nil {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
