@@ -14,7 +14,7 @@ const loggedPerBatch = 10
 
 func (s *session) countBadRows(ctx context.Context) error {
 	err := s.conn.QueryRow(ctx, "SELECT count(*) FROM grouplog.bad_row").Scan(&s.badRows)
-	s.metrics.badRows.Set(float64(s.badRows))
+	s.metrics.badRows.Store(int64(s.badRows))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -17,10 +18,11 @@ import (
 )
 
 type metrics struct {
-	registry                 *prometheus.Registry
-	active, badRows, heldWAL prometheus.Gauge
-	failures                 prometheus.Counter
-	records, requests        *prometheus.CounterVec
+	registry          *prometheus.Registry
+	active, heldWAL   prometheus.Gauge
+	badRows           atomic.Int64
+	failures          prometheus.Counter
+	records, requests *prometheus.CounterVec
 	// oldest is the time of the oldest commit that is known to be unpublished, in Unix microseconds, or 0.
 	oldest atomic.Int64
 	// oldestDeferred is likewise when a row was first held back for a shard.
@@ -63,7 +65,7 @@ func newMetrics() *metrics {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
 	}
 	m.active = gauge("active", "1 while this connector publishes; 0 while it stands by or cannot work.")
-	m.badRows = gauge("bad_rows", "Rows that cannot be published.")
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "bad_rows", Help: "Rows that cannot be published."}, func() float64 { return float64(m.badRows.Load()) })
 	m.heldWAL = gauge("slot_bytes", "WAL that PostgreSQL keeps for the replication slot.")
 	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
 	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
@@ -118,6 +120,9 @@ func (m *metrics) fillIn(report *cluster.ConnectorReport, detailed bool) {
 	report.LagSeconds = max(rows, requests)
 	if detailed {
 		report.RowLagSeconds, report.RequestLagSeconds, report.Waits = rows, requests, m.listWaits()
+		if bad := m.badRows.Load(); bad > 0 { // a migration can make them of a whole table
+			report.Waits = append(report.Waits, fmt.Sprintf("rows that cannot be published: %d, which `grouplog postgres check` names", bad))
+		}
 	}
 }
 

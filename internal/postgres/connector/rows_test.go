@@ -267,6 +267,7 @@ UPDATE t SET v = repeat('v', 5 << 20) WHERE id = '4'; UPDATE t SET twice = true 
 		t.Errorf("%+v", report)
 	}
 	s.awaitLog("id=1 cause=\"division by zero\"")
+	s.eventually("the status to count them", func() bool { return strings.Contains(fmt.Sprint(s.connectorStatus().Waits), "cannot be published: 6") })
 
 	s.sql("UPDATE t SET divisor = 1, region = 'r', place = NULL, v = 'new', twice = false; DELETE FROM t WHERE id = ''")
 	s.want(s.texts(`SELECT format('r/t/%s  {"v":"new"}', id) FROM t`)...)
