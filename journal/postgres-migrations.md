@@ -15,15 +15,27 @@ Nothing short of a new session forgets all that: `DISCARD PLANS` keeps the compi
 | When the catalog's statistics move | They come a second or more late, and temporary tables move them too |
 | When a fingerprint of the catalog differs, before each run of requests | It misses a migration that commits within a run. That is no rare race: requests wait for the migration's lock, and go on the moment it commits |
 | The same fingerprint inside each request | Exact, but its cost grows with the catalog. See below |
-| **Before each run, and inside a request only if PostgreSQL has invalidated a plan** | Chosen |
+| **Inside a request only if PostgreSQL has invalidated a plan, and its part about names before each run** | Chosen |
 
 A plan that holds a `regclass` constant is invalidated when that table changes, though it takes no lock on it. So one statement names every table, as the argument of an immutable function that returns the time. Its value changes only when it is planned again, and only then is the fingerprint taken.
-The check comes after the customer's function, when the request holds its locks. If the schema has changed, the request is undone, and runs on a new session. That second run is not checked, or a function that adds a column would never end.
+The check comes after the customer's function, when the request holds its locks. If the schema has changed, the request is undone, and runs on a new session.
+If that session finds the schema as it was, the function has changed it itself, and the next run is not checked. Nor is the eleventh.
+
+**Two wrong guesses.** At first the second run was never checked, but a migration has several steps, and the request can meet the next. And the fingerprint covered the columns' types.
+A session that had compiled the function between a migration and its undoing then found nothing changed, and booked 0 again. It now covers the versions of the catalog's rows.
 
 To take the fingerprint in the immutable function itself would be shorter. But that may see an older snapshot, and the plan would keep its answer for good. To reconnect on any invalidation would need no fingerprint, but `ANALYZE` and a function's own `TRUNCATE` invalidate too.
 
 A type, a function or a setting that changes with no table is noticed at the next run: the next page of the feed, or 50 requests of a backlog.
 Each decider checks its own session, so more of them need nothing shared.
+
+| Tables of 15 columns | The whole fingerprint, ms | Its part about names, ms | The check in a request, ms | A new session, ms |
+|--:|--:|--:|--:|--:|
+| 200 | 2 to 5 | 0.7 to 2 | 0.3 | 17 to 23 |
+| 2,000 | 17 to 24 | 2 to 3 | 0.2 to 0.4 | 39 to 51 |
+| 20,000 | 140 to 380 | 15 to 21 | 0.2 to 0.5 | 140 to 340 |
+
+Those are a few round trips each, on PostgreSQL 15 and a busy machine, before the change to rows' versions. The whole fingerprint was first taken before each run, which these figures ruled out. It is still taken after any table's `ANALYZE`.
 
 ## Which errors wait
 

@@ -2,7 +2,7 @@
 -- One that is slow, or fails in a way that may pass, goes to grouplog.waiting, and its sender's later ones follow it there.
 -- Without flush, the commit does not wait for the disk. Nothing is published before a later one has.
 -- The last three parameters are explained at the type attempt.
-CREATE FUNCTION pg_temp.decide(submission json, types text[], keep interval, retrying boolean, flush boolean, fault text, renewed boolean)
+CREATE FUNCTION pg_temp.decide(submission json, types text[], keep interval, retrying boolean, flush boolean, fault text, unchecked boolean)
 RETURNS TABLE (code text, message text) LANGUAGE plpgsql AS $$
 DECLARE
   r record;
@@ -100,7 +100,7 @@ BEGIN
       code := SQLSTATE;
       message := left(SQLERRM, 1000);
     END;
-    IF cause IS NULL AND NOT renewed AND pg_temp.is_outdated(false) THEN
+    IF cause IS NULL AND NOT unchecked AND pg_temp.is_outdated() THEN
       RAISE 'the schema has changed' USING ERRCODE = :outdated;
     ELSIF cause IS NULL AND code IS NOT NULL AND r.must_apply THEN
       RAISE '% (%)', message, code USING ERRCODE = :overturned;

@@ -53,6 +53,7 @@ type decider struct {
 	term              int64
 	closed            bool   // it refuses every new request
 	retrying          bool   // it decides the requests that wait
+	schema            string // the fingerprint with which conn began; see outdated.go
 	fault             string // why the last request waits, if that is the schema's fault; see broken.go
 }
 
@@ -193,7 +194,8 @@ func (d *decider) renew(ctx context.Context) error {
 		return err
 	}
 	d.conn, d.fault = conn, ""
-	if err := noteSchema(ctx, conn); err != nil {
+	d.schema, err = noteSchema(ctx, conn)
+	if err != nil {
 		return err
 	}
 	return d.define(ctx)
@@ -280,7 +282,7 @@ func (d *decider) call(ctx context.Context, s submission, flush bool) (bool, err
 	if d.closed && s.Code == "" && s.Turn == 0 {
 		s.Code, s.Message = request.CodeClosed, closedMessage+"."
 	}
-	for a := (attempt{flush: flush}); ; a.renewed = true {
+	for a, renewals := (attempt{flush: flush}), 1; ; renewals++ {
 		decided, err := d.callOnce(ctx, s, a)
 		if failure := unclearError(err); failure != nil && refuses(failure) {
 			refused := s
@@ -292,7 +294,8 @@ func (d *decider) call(ctx context.Context, s submission, flush bool) (bool, err
 		if codeOf(err) != sessionOutdated {
 			return decided, err
 		}
-		if err := d.renew(ctx); err != nil {
+		a.unchecked, err = d.renewFor(ctx, renewals)
+		if err != nil {
 			return false, err
 		}
 	}
@@ -300,9 +303,9 @@ func (d *decider) call(ctx context.Context, s submission, flush bool) (bool, err
 
 // attempt is how decide.sql is to take a request.
 type attempt struct {
-	flush   bool
-	fault   string // it only waits, for this cause
-	renewed bool   // it has just got a new session, and must not lose that to a function which changes the schema itself
+	flush     bool
+	fault     string // it only waits, for this cause
+	unchecked bool   // it stands though the schema changes meanwhile; see renewFor
 }
 
 func (d *decider) callOnce(ctx context.Context, s submission, a attempt) (bool, error) {
@@ -311,7 +314,7 @@ func (d *decider) callOnce(ctx context.Context, s submission, a attempt) (bool, 
 	began := time.Now()
 	d.fault = a.fault
 	err := d.watchingLocks(ctx, func(ctx context.Context) (err error) {
-		rows, _ := d.conn.Query(ctx, query, s, d.types, d.keep, d.retrying, a.flush, a.fault, a.renewed)
+		rows, _ := d.conn.Query(ctx, query, s, d.types, d.keep, d.retrying, a.flush, a.fault, a.unchecked)
 		verdicts, err = pgx.CollectRows(rows, pgx.RowToStructByPos[request.Verdict])
 		return err
 	})

@@ -6,11 +6,11 @@ BEGIN
   RETURN 1000000 * extract(epoch FROM clock_timestamp());
 END $$;
 
-CREATE FUNCTION pg_temp.is_outdated(thorough boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_temp.is_outdated() RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   planned CONSTANT bigint := pg_temp.planned(ARRAY[:tables]::regclass[]);
 BEGIN
-  IF NOT thorough AND planned = (SELECT last_value FROM pg_temp.compared) THEN
+  IF planned = (SELECT last_value FROM pg_temp.compared) THEN
     RETURN false;
   END IF;
   IF (:fingerprint) <> :known THEN

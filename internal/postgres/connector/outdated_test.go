@@ -2,6 +2,7 @@ package connector
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
@@ -46,18 +47,76 @@ func TestAfterAMigrationARequestDoesWhatItWouldInANewSession(t *testing.T) {
 	}
 }
 
-func TestAMigrationThatCommitsWhileARequestRunsIsHeeded(t *testing.T) {
-	const pause = "WHILE given < 1 AND NOT EXISTS (SELECT FROM rate WHERE factor = 2) LOOP PERFORM nextval('running'); END LOOP;"
+func TestMigrationsThatCommitWhileARequestRunsAreHeeded(t *testing.T) {
+	// Each run of the request stays until the next migration, and the last has no reason to.
+	const pause = `DECLARE began int := (TABLE rate); BEGIN
+WHILE given < 1 AND began < 3 AND began = (TABLE rate) LOOP PERFORM setval('running', began); END LOOP; END;`
 	s := newSite(t, booking("v booked.hours%TYPE", pause+bookVariable)+"CREATE SEQUENCE running", utilityMapping)
 	s.withRequests().init().run()
 	ana := s.technician("ana", nil)
 	ana.ask(1, `{"hours":2}`)
 	ana.ask(1, `{"hours":0.25}`)
 	must(t, ana.SyncRecords(t.Context()))
-	s.awaitSQL("SELECT is_called FROM running")
-	s.sql("ALTER TABLE booked ALTER hours TYPE numeric; UPDATE rate SET factor = 2")
+	for i, typ := range []string{"numeric(9, 1)", "numeric"} {
+		s.awaitSQL(fmt.Sprint("SELECT is_called AND last_value = ", i+1, " OR (SELECT count(*) = 2 FROM booked) FROM running"))
+		s.sql("ALTER TABLE booked ALTER hours TYPE " + typ + "; UPDATE rate SET factor = factor + 1")
+	}
 	ana.wantCodes(",")
-	s.wantTexts("SELECT hours FROM booked ORDER BY n", "2", "0.25")
+	s.wantTexts("SELECT hours::float FROM booked ORDER BY n", "2", "0.25")
+}
+
+func TestAMigrationThatIsUndoneLeavesNothingInASession(t *testing.T) {
+	const meetLock = "PERFORM nextval('tries'); PERFORM FROM work_order WHERE work_order.id = 1 FOR UPDATE;"
+	s := newSite(t, booking("v booked.hours%TYPE", meetLock+bookVariable)+"ALTER TABLE booked ALTER hours TYPE numeric; CREATE SEQUENCE tries", utilityMapping)
+	s.withRequests().init().run()
+	s.awaitSQL("SELECT count(*) > 0 FROM pg_stat_activity WHERE query LIKE '%) firsts%' AND pid <> pg_backend_pid()") // the waiting requests' session has begun
+	ana, free := s.technician("ana", nil), s.lock(1)
+	s.sql("ALTER TABLE booked ALTER hours TYPE int")
+	ana.ask(1, `{"hours":0.25}`)
+	must(t, ana.SyncRecords(t.Context()))
+	s.awaitSQL("SELECT last_value > 1 FROM tries")
+	s.sql("ALTER TABLE booked ALTER hours TYPE numeric")
+	free()
+	ana.wantCodes("")
+	s.wantTexts("SELECT hours FROM booked", "0.25")
+}
+
+func TestRequestsRaceWithMigrations(t *testing.T) {
+	// The function notes the type that it has used, beside the one that the column has while it holds its lock.
+	const note = `v := given; INSERT INTO booked (hours) VALUES (v);
+INSERT INTO used SELECT id, pg_typeof(v), atttypid FROM pg_attribute WHERE attrelid = 'booked'::regclass AND attname = 'hours';`
+	s := newSite(t, booking("v booked.hours%TYPE", "SET LOCAL ROLE crew;"+note)+
+		"CREATE TABLE used (request text, variable regtype, actual regtype); CREATE ROLE crew; GRANT ALL ON booked, booked_n_seq, used TO crew", utilityMapping)
+	s.withRequests().init().run()
+	random := rand.New(rand.NewPCG(1, 2))
+	crew := []*technician{s.technician("ana", nil), s.technician("ben", nil), s.technician("cy", nil)}
+	const rounds, each = 12, 20
+	for round := range rounds {
+		for _, a := range crew {
+			for range each {
+				a.ask(1, `{"hours":1}`)
+			}
+		}
+		damage := [][2]string{
+			{"ALTER TABLE booked RENAME hours TO labour", "ALTER TABLE booked RENAME labour TO hours"},
+			{"ALTER TABLE booked RENAME TO old", "ALTER TABLE old RENAME TO booked"},
+			{"REVOKE INSERT ON booked FROM crew", "GRANT INSERT ON booked TO crew"},
+			{"", ""},
+		}[random.IntN(4)]
+		for i, a := range crew {
+			must(t, a.SyncRecords(t.Context()))
+			s.sql(fmt.Sprintf("ALTER TABLE booked ALTER hours TYPE %s; SELECT pg_sleep(%v)", []string{"int8", "numeric", "float8", "int4"}[(round*len(crew)+i)%4], random.Float64()/20))
+		}
+		s.sql(damage[0])
+		time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
+		s.sql(damage[1])
+	}
+	for _, a := range crew {
+		a.wantCodes(strings.Repeat(",", rounds*each-1))
+		s.wantTexts("SELECT request FROM used JOIN grouplog.request ON id = request WHERE author = '"+a.user+"' ORDER BY turn", a.ids...)
+	}
+	s.wantTexts("SELECT variable || ' for ' || actual FROM used WHERE variable <> actual")
+	s.wantTexts("SELECT sum(hours)::int FROM booked", fmt.Sprint(rounds*each*len(crew)))
 }
 
 func TestAFunctionMayChangeTheSchemaItself(t *testing.T) {

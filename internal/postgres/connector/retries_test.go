@@ -155,7 +155,13 @@ func TestOnlyTheOfficeRetriesAndOnlyARefusal(t *testing.T) {
 }
 
 func TestARetriedRequestKeepsItsAuthorsRightsToFilesAndConditions(t *testing.T) {
-	s, _, contract := withContract(t)
+	s := newSite(t, filesSchema, filesMapping)
+	s.withRequests().init().run()
+	ana, deal := s.tablet("ana", []string{"legal/*"}, []string{"legal/*"}), client.Ref{Region: "legal", Type: "deal", ID: "1"}
+	contract, err := ana.AddFile("contract.pdf", strings.NewReader("the rates"))
+	must(t, err)
+	must(t, ana.Apply(client.Put(deal, client.Fields{"contract": contract})))
+	must(t, ana.Sync(t.Context()))
 	crew := client.Ref{Region: "crew", Type: "t", ID: "1"}
 	ben := s.tablet("ben", []string{"crew/*"}, mayAsk, client.Need{Region: "crew", Type: "t"})
 	s.held(ben)
