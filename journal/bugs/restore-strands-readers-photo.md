@@ -6,4 +6,6 @@
 
 **Cause.** The server takes no file from a token that may write nothing, though it lists that token's calls.
 
-**Open.** No fix was built. It would have to take just the files that her listed or applied calls name, within a bound.
+**Fix.** Such a token can upload a file that a record names, if it may read that record. A listed call does not count: a reader can have any call listed, and could so fill the disks. So the photo follows at her first sync after the office has applied her call.
+
+**Test.** `TestPhotoOfAUserWhoMayNoLongerWriteReturnsOnceItsRecordNamesIt`. It was the case `restore-strands-readers-photo`.

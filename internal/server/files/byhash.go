@@ -26,11 +26,10 @@ func (s *Service) serveByHash(w http.ResponseWriter, r *http.Request, grant *aut
 	if err := s.cluster.Require(7); err != nil {
 		return err
 	}
-	readable, err := s.catalog.readable.Call(r.Context(), s.shardOf(hash), &pb.FileUses{Uses: []*pb.FileUse{{Hash: hash}}, Reads: grant.ReadScopes})
+	uses, err := s.readableUses(r.Context(), grant, hash)
 	if err != nil {
 		return err
 	}
-	uses := slices.DeleteFunc(readable.Uses, func(use *pb.FileUse) bool { return !grant.CanRead(use.Region, use.Type) })
 	past, err := s.histories(r.Context(), uses, false)
 	if err != nil {
 		return err
@@ -47,6 +46,11 @@ func (s *Service) serveByHash(w http.ResponseWriter, r *http.Request, grant *aut
 		}
 	}
 	return err
+}
+
+func (s *Service) readableUses(ctx context.Context, grant *auth.Grant, hash string) ([]*pb.FileUse, error) {
+	readable, err := s.catalog.readable.Call(ctx, s.shardOf(hash), &pb.FileUses{Uses: []*pb.FileUse{{Hash: hash}}, Reads: grant.ReadScopes})
+	return slices.DeleteFunc(readable.GetUses(), func(use *pb.FileUse) bool { return !grant.CanRead(use.Region, use.Type) }), err
 }
 
 // answerReadable lists a page of the references to a file in the tables that some scopes cover.

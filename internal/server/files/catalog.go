@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -67,6 +68,7 @@ type catalog struct {
 	named  *route.Op[*pb.FileUses, *pb.FileFlags] // on the records' shard
 
 	readable *route.Op[*pb.FileUses, *pb.FileUses]
+	held     *route.Op[*pb.FileUse, *wrapperspb.BoolValue] // on the record's shard
 }
 
 func (s *Service) registerCatalog() {
@@ -78,6 +80,7 @@ func (s *Service) registerCatalog() {
 		supply: route.OnLeader(s.router, "files.refer.missing", s.noteSome(func(_ entitlement, row *pb.FileTime) bool { return row == nil })),
 		settle: route.OnLeader(s.router, "files.settle", s.settle),
 		named:  route.OnReplica(s.router, "files.named", answerNamed),
+		held:   route.OnReplica(s.router, "files.held", answerHeld),
 
 		readable: route.OnReplica(s.router, "files.readable", answerReadable),
 	}

@@ -28,7 +28,12 @@ func (s *Service) serveUpload(w http.ResponseWriter, r *http.Request, grant *aut
 		return wire.ErrNotOrdered
 	}
 	if len(grant.WriteScopes) == 0 && !grant.Surrender {
-		return wire.Refuse(wire.CodeForbidden, "the token may not write anything")
+		if r.URL.Query().Has("staged") {
+			return errMayNotWrite
+		}
+		if err := s.admitReader(r.Context(), grant, r.PathValue("hash")); err != nil {
+			return err
+		}
 	}
 	return s.servePut(w, r, grant.Subject, grant.UserID, author)
 }
