@@ -106,7 +106,7 @@ func (c *Client) broughtFiles(e sqlstore.Edit) []string {
 	if len(hashes) == 0 {
 		return nil
 	}
-	r, err := get(c.open, c.use, Ref{e.Region, e.Type, e.Id})
+	r, err := get(sqlstore.Within(c.open, nil), c.use, Ref{e.Region, e.Type, e.Id})
 	if err != nil || r.State != Synced && r.State != Saved {
 		return hashes
 	}

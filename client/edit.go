@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -38,6 +40,7 @@ type Edit struct {
 	Require   Fields  `json:"require,omitzero"`      // values that the record must hold; nil for no condition
 	MustBeNew bool    `json:"must_be_new,omitempty"` // there must be no such record
 	Overwrite bool    `json:"overwrite,omitempty"`   // a put or a delete applies whatever others have done to the record
+	Version   Version `json:"from,omitempty"`        // of the record that it was made from; empty if it names none
 }
 
 // Put creates a record, or gives it exactly these fields. Others' changes that the device has not seen merge as with a Patch
@@ -62,6 +65,17 @@ func Move(ref Ref, region string) Edit { return Edit{Op: OpMove, Ref: ref, To: r
 // At makes the edit also set the record's place.
 func (e Edit) At(place string) Edit {
 	e.Place = &place
+	return e
+}
+
+// From says that the edit was made from this record, as a read returned it. The zero Record says that the read found none.
+// The edit then merges with all that has been downloaded since, as if it had been made offline at that read.
+// Without From the library allows for every version that the app may have read, which can cause needless conflicts.
+func (e Edit) From(r Record) Edit { return e.FromVersion(cmp.Or(r.Version, NoRecord)) }
+
+// FromVersion is From for an app that has kept only the record's version.
+func (e Edit) FromVersion(v Version) Edit {
+	e.Version = v
 	return e
 }
 
@@ -149,7 +163,18 @@ func (c *Client) Apply(edits ...Edit) error { return c.apply(sqlstore.Ticket{}, 
 func (c *Client) apply(ticket sqlstore.Ticket, edits []Edit, dismiss ...int64) error {
 	return c.asAuthor(func(author string) error {
 		return c.applyAs(author, edits, len(dismiss) > 0, func(o *opening, encoded []sqlstore.Edit) error {
-			return o.store.ApplyWith(ticket, author, encoded, dismiss...)
+			sources := sqlstore.Sources{}
+			for i, e := range edits {
+				if e.Version == "" {
+					continue
+				}
+				version, err := versions.Parse(string(e.Version), e.ID)
+				if err != nil {
+					return fmt.Errorf("%s: %w", e.Ref, err)
+				}
+				sources[encoded[i].Edit] = version
+			}
+			return o.store.ApplyWith(ticket, author, encoded, sources, dismiss...)
 		})
 	})
 }

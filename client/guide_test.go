@@ -47,6 +47,15 @@ func guideEdit(tablet *client.Client) error {
 	return err
 }
 
+func guideForm(ctx context.Context, tablet *client.Client, ref client.Ref) error {
+	form, err := tablet.Get(ctx, ref)
+	if err != nil {
+		return err
+	}
+	form.Fields["note"] = "on my way" // minutes later
+	return tablet.Apply(client.Put(ref, form.Fields).From(form))
+}
+
 func guideRead(ctx context.Context, tablet *client.Client, screen io.Writer) error {
 	if err := tablet.Index("status"); err != nil {
 		return err
@@ -108,6 +117,9 @@ func TestGuide(t *testing.T) {
 	ana.apply(client.Patch(seventeen, client.Fields{"status": "blocked"})).sync()
 	must(t, guideProblems(ana.Client, func(_, _ client.Fields) bool { return false }))
 	ana.sync().want(seventeen, `synced feeder-12/pole-3 {"hours":1.5,"log":["fuse replaced"],"status":"done"}`)
+
+	must(t, guideForm(site.Ctx, ana.Client, seventeen))
+	ana.want(seventeen, `pending feeder-12/pole-3 {"hours":1.5,"log":["fuse replaced"],"note":"on my way","status":"done"}`)
 
 	screen.Reset()
 	must(t, guideSearch(site.Ctx, ana.apply(client.Patch(seventeen, client.Fields{"lat": 42.361, "lon": -71.06})).Client, screen))

@@ -159,12 +159,12 @@ func TestOpenRefusesWhatItMustNotTouch(t *testing.T) {
 	dir := t.TempDir()
 	newer, other, text := filepath.Join(dir, "newer.db"), filepath.Join(dir, "other.db"), filepath.Join(dir, "text")
 	must(t, errors.Join(reopen(t, newer, client.Config{}).Close(), os.WriteFile(text, bytes.Repeat([]byte("text"), 100), 0o600)))
-	for path, statement := range map[string]string{newer: "PRAGMA user_version = 6", other: "CREATE TABLE theirs (a)"} {
+	for path, statement := range map[string]string{newer: "PRAGMA user_version = 7", other: "CREATE TABLE theirs (a)"} {
 		conn, err := sqlite3.Open(path)
 		must(t, err)
 		must(t, errors.Join(conn.Exec(statement), conn.Close()))
 	}
-	for path, reason := range map[string]string{newer: "format 6", other: "another program", text: "not a database"} {
+	for path, reason := range map[string]string{newer: "format 7", other: "another program", text: "not a database"} {
 		before, _ := os.ReadFile(path)
 		_, err := client.Open(path, client.Config{})
 		if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), reason) || !bytes.Equal(before, after) {

@@ -17,7 +17,7 @@ func TestNoConflictBehindAnAppendToALongListThatFailsAfterARestore(t *testing.T)
 			ben.apply(client.Put(other, client.Fields{}), client.Append(seventeen, client.Fields{"log": strings.Repeat("x", 5000)})).sync()
 			restore := site.BackUp()
 			note := func(text string) client.Edit { return client.Append(seventeen, client.Fields{"log": text}) }
-			ana.sync().apply(note("first"), note("second"), client.Add(other, client.Fields{"n": 1})).apply(note("third")).apply(last).sync()
+			ana.sync().apply(note("first"), note("second"), client.Add(other, client.Fields{"n": 1})).apply(note("third")).applyAsShown(last).sync()
 
 			restored := restore()
 			as := func(user string) client.Config {

@@ -15,6 +15,8 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -108,12 +110,17 @@ func (f *Fields) Scan(column any) error {
 	if !ok && column != nil {
 		return fmt.Errorf("cannot read fields from a %T", column)
 	}
-	*f = Fields{}
-	for field := range record.Body(bytes.Clone(body)).Fields() {
-		(*f)[string(field.Name)] = valueOf(field.Kind, field.Value)
-	}
-	delete(*f, request.MarksField)
+	*f = fieldsOf(bytes.Clone(body))
 	return nil
+}
+
+func fieldsOf(body record.Body) Fields {
+	fields := Fields{}
+	for field := range body.Fields() {
+		fields[string(field.Name)] = valueOf(field.Kind, field.Value)
+	}
+	delete(fields, request.MarksField)
+	return fields
 }
 
 // State says how a record stands with the server.
@@ -130,13 +137,27 @@ const (
 // Record is a record as the app sees it, with pending edits applied.
 type Record struct {
 	Ref
-	Place  string `json:"place"`
-	State  State  `json:"state"`
-	Fields Fields `json:"fields"`
+	Place   string  `json:"place"`
+	State   State   `json:"state"`
+	Fields  Fields  `json:"fields"`
+	Version Version `json:"version,omitempty"` // as it was read, whatever the app then does to Fields
+}
+
+// Version says what a record was when it was read, without its values. It is short text, which an app can keep with a draft. See Edit.From.
+type Version string
+
+// NoRecord is the version of a record that was not found.
+const NoRecord Version = versions.None
+
+func (r *Record) setBody(body []byte) {
+	r.Fields = fieldsOf(body)
+	r.Version = Version(versions.Text(record.Record{Key: record.MakeKey(r.Place, r.ID), Body: body}))
 }
 
 // Get returns a record, or ErrNotFound.
-func (c *Client) Get(ctx context.Context, ref Ref) (Record, error) { return get(ctx, c.read, ref) }
+func (c *Client) Get(ctx context.Context, ref Ref) (Record, error) {
+	return get(sqlstore.Within(ctx, &versions.Scope{Table: record.Table{Region: ref.Region, Type: ref.Type}, ID: ref.ID}), c.read, ref)
+}
 
 // access is Client.read or Client.use.
 type access func(work func(*opening) error) error
@@ -150,6 +171,7 @@ func get(ctx context.Context, use access, ref Ref) (Record, error) {
 
 // List yields the records of one region and type, by place and then id.
 func (c *Client) List(ctx context.Context, region, typ string) iter.Seq2[Record, error] {
+	ctx = sqlstore.Within(ctx, &versions.Scope{Table: record.Table{Region: region, Type: typ}})
 	return c.Select(ctx, "region = ? AND type = ? ORDER BY key", region, typ)
 }
 
@@ -181,7 +203,9 @@ func selectRecords(ctx context.Context, use access, where string, args ...any) i
 		defer func() { _ = rows.Close() }() // Err has the same to say
 		for ; more; more = rows.Next() {
 			var r Record
-			err := rows.Scan(&r.Region, &r.Type, &r.ID, &r.Place, &r.State, &r.Fields)
+			var body []byte
+			err := rows.Scan(&r.Region, &r.Type, &r.ID, &r.Place, &r.State, &body)
+			r.setBody(body)
 			if !yield(r, err) || err != nil {
 				return
 			}
@@ -194,7 +218,7 @@ func selectRecords(ctx context.Context, use access, where string, args ...any) i
 
 // Query runs read-only SQL over the view "records": the needed records with pending edits applied, as of one moment.
 // Its columns are region, type, id, place, state, fields, and key, which sorts by place and then id.
-// field(fields, 'name') is one field as an SQL value, and field_json(fields, 'name') its exact JSON text.
+// field(fields, 'name') is one field as an SQL value, and field_json(fields, 'name') its exact JSON text. version(key, fields) is the record's Version.
 // Close the rows when done; they hold up no edit or sync.
 func (c *Client) Query(ctx context.Context, query string, args ...any) (rows *sql.Rows, err error) {
 	err = c.read(func(o *opening) (err error) {

@@ -28,7 +28,7 @@ func TestFailedCallsStayProblemsIfTheOrderToEraseIsWithdrawn(t *testing.T) {
 			ben.apply(client.Patch(seventeen, client.Fields{"status": "held"})).sync()
 			ana.sync()
 			// The call would now apply. The move goes in a request of its own.
-			ana.apply(client.Patch(seventeen, client.Fields{"status": "open"}), client.Put(order("north", 18), client.Fields{})).sync()
+			ana.apply(client.Patch(seventeen, client.Fields{"status": "open"}).From(ana.open(seventeen)), client.Put(order("north", 18), client.Fields{})).sync()
 			ana.apply(client.Move(order("north", 18), "south")).apply(client.Put(order("south", 18), client.Fields{"moved": true}))
 			must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/devices/erase", []string{"ana"}, nil))
 

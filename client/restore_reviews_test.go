@@ -108,10 +108,7 @@ func TestNoLaterCallOfItsTabletPassesOneInEscrow(t *testing.T) {
 		restore := site.BackUp()
 		tablet = tablet.apply(client.Patch(seventeen, client.Fields{"status": "onsite"})).sync().withoutTheNorth(site, "ana")
 		tablet = tablet.as(only(site, c.user)).sync()
-		for _, e := range c.later {
-			tablet.apply(e)
-		}
-		tablet.apply(client.Put(order("north", 9), client.Fields{})).sync()
+		tablet.applyAsShown(c.later...).apply(client.Put(order("north", 9), client.Fields{})).sync()
 		site = restore()
 		tablet.shifts(site, "ben", "ana", "ben")
 		wantReview(t, site, slices.Repeat([]string{"north true"}, 1+len(c.later))...)

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -85,7 +85,7 @@ func (c *Client) Search(ctx context.Context, s Search) ([]Found, error) {
 	found := make([]Found, len(hits))
 	for i, h := range hits {
 		found[i] = Found{Record{Ref: Ref{h.Table.Region, h.Table.Type, h.Key.ID()}, Place: h.Key.Place(), State: State(h.State)}, h.Distance}
-		err = cmp.Or(err, found[i].Fields.Scan([]byte(h.Body)))
+		found[i].setBody(bytes.Clone(h.Body))
 	}
 	return found, err
 }

@@ -57,7 +57,7 @@ func TestACreateHasNotSeenTheEditsThatReadsDidNotShow(t *testing.T) {
 	must(t, tablet.Sync(t.Context()))
 	officeMoves(site, "south", "north")
 	tablet.want(seventeen, "none")
-	tablet.apply(client.Put(seventeen, client.Fields{"note": "good"})).apply(client.Put(seventeen, client.Fields{"note": "fine"}))
+	tablet.applyAsShown(client.Put(seventeen, client.Fields{"note": "good"}), client.Put(seventeen, client.Fields{"note": "fine"}))
 	if err := tablet.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
 		t.Fatal(err)
 	}

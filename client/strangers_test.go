@@ -49,7 +49,7 @@ func TestAnEditReachesTheRecordThatHasTakenADeletedOnesPlace(t *testing.T) {
 	ana.sync().want(seventeen, `synced p {"hours":6}`)
 
 	ana.apply(client.Put(inTheSouth, client.Fields{}).At("p")).sync()
-	ana.apply(client.Delete(seventeen)).apply(client.Move(inTheSouth, "north")).apply(addHours(2))
+	ana.applyAsShown(client.Delete(seventeen)).apply(client.Move(inTheSouth, "north")).apply(addHours(2))
 	ana.sync().apply(addHours(1)).sync().want(seventeen, `synced p {"hours":3}`)
 }
 

@@ -52,7 +52,7 @@ func TestConflictsAndRejectionsReachTheApp(t *testing.T) {
 	ben.sync().wantProblems()
 	ana.sync().want(seventeen, `synced p {"by":"ana","hours":3,"status":"done"}`)
 
-	ana.apply(client.Delete(seventeen)).sync()
+	ana.applyAsShown(client.Delete(seventeen)).sync()
 	ben.apply(client.Patch(seventeen, client.Fields{"note": "late"})).sync().want(seventeen, "none")
 	ben.wantProblems(`conflict deleted {"note":"late"} {"note":"late"}`)
 }

@@ -15,7 +15,7 @@ func TestCreateDoesNotFollowARecordWhoseDeleteDidNotApply(t *testing.T) {
 			t.Parallel()
 			site, tablet, _ := pair(t, north, south)
 			officeMoves(site, "north", "south")
-			tablet.sync().apply(client.Delete(inTheSouth)).apply(client.Put(seventeen, client.Fields{"new": true}))
+			tablet.sync().applyAsShown(client.Delete(inTheSouth), client.Put(seventeen, client.Fields{"new": true}))
 			old, problems := `{"status":"open"}`, 1
 			if fate == "withdrawn" {
 				tablet.withdrawFirst()

@@ -99,6 +99,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | *[Engine, store and overlay](tablet.md)* | How is the library built? The next entry changes its queue |
 | *[The queue](tablet-queue.md)* | What does a tablet keep of its edits? |
 | [Redesigning the queue](queue-redesign.md) | How does an edit survive the failure of an earlier one, and what does a download hold? |
+| [Open forms](open-forms.md) | Which version of a record was an edit made from, if the app does not say? |
 | [Long queues](long-queues.md) | How do 450 edits go in one request, in order, without a drop repeating them all? |
 | [Outlines](outlines.md) | What must a saved edit keep, if an earlier one can fail after a restore? |
 | [Showing waiting edits](waiting-edits.md) | On which record does an edit without a receipt show, and does the copy hold it already? |

@@ -76,6 +76,9 @@ func (t *commandTablet) editCommand(op client.Op, short string) *cobra.Command {
 	cmd.RunE = t.existing(run)
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.require, "if", nil, "apply only while the record holds this `NAME=VALUE`")
+	if op != client.OpAdd && op != client.OpAppend {
+		flags.StringVar((*string)(&f.Version), "from", "", "the `version` that the edit was made from, as get --with-version printed it, or none")
+	}
 	if op == client.OpPut || op == client.OpPatch {
 		flags.StringVar(&f.place, "place", "", "the record's new place")
 		flags.StringArrayVar(&f.files, "file", nil, "store a file's raw bytes as a field: `NAME=PATH`")

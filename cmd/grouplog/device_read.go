@@ -17,18 +17,27 @@ import (
 )
 
 func (t *commandTablet) readCommands() []*cobra.Command {
-	return []*cobra.Command{{
+	var versions bool
+	printRecord := func(w io.Writer, r client.Record) error {
+		if !versions {
+			r.Version = ""
+		}
+		return writeLocal(w, r)
+	}
+	commands := []*cobra.Command{{
 		Use: "get REGION TYPE ID", Short: "Print a local record as JSON, with pending edits applied", Args: cobra.ExactArgs(3),
 		RunE: t.existing(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			r, err := c.Get(cmd.Context(), refOf(args))
 			if err != nil {
 				return err
 			}
-			return writeLocal(cmd.OutOrStdout(), r)
+			return printRecord(cmd.OutOrStdout(), r)
 		}),
 	}, {
 		Use: "list [REGION [TYPE]]", Short: "Print local records as JSON Lines", Args: cobra.MaximumNArgs(2),
-		RunE: t.existing(listRecords),
+		RunE: t.existing(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return listRecords(cmd, c, args, printRecord)
+		}),
 	}, {
 		Use: "query SQL [PARAMETER...]", Short: "Run read-only SQL over the local records, and print JSON Lines", Args: cobra.MinimumNArgs(1),
 		Long:    "Run read-only SQL over the local records, and print JSON Lines.\n\nA PARAMETER that is a JSON number, string, true or false is that, and any other is text.",
@@ -45,6 +54,10 @@ func (t *commandTablet) readCommands() []*cobra.Command {
 			return writeEach(cmd.OutOrStdout(), c.Unsaved)
 		}),
 	}}
+	for _, cmd := range commands[:2] {
+		cmd.Flags().BoolVar(&versions, "with-version", false, "also print each record's version, for an edit's --from")
+	}
+	return commands
 }
 
 func writeEach[T any](w io.Writer, list func() ([]T, error)) error {
@@ -87,12 +100,12 @@ func sqlValue(arg string) any {
 	return arg
 }
 
-func listRecords(cmd *cobra.Command, c *client.Client, args []string) error {
+func listRecords(cmd *cobra.Command, c *client.Client, args []string, printRecord func(io.Writer, client.Record) error) error {
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	where := []string{"true", "region = ?", "region = ? AND type = ?"}[len(args)]
 	for r, err := range c.Select(cmd.Context(), where+" ORDER BY region, type, key", parameters(args, func(name string) any { return name })...) {
 		if err == nil {
-			err = writeLocal(out, r)
+			err = printRecord(out, r)
 		}
 		if err != nil {
 			return err

@@ -29,6 +29,7 @@ type crew struct {
 	tablet *client.Client
 	region string
 	out    io.Writer
+	shown  map[string]client.Version // of the orders, as they were last listed
 }
 
 func (c *crew) need(typ string) client.Need { return client.Need{Region: c.region, Type: typ} }
@@ -46,15 +47,16 @@ func (c *crew) do(ctx context.Context, command string, args []string) error {
 		return c.tablet.Apply(client.Patch(c.order(args[0]), client.Fields{"status": "claimed", "crew": args[1]}).If(client.Fields{"status": "open"}))
 	case command == "finish" && n == 2:
 		// Hours are added, not set, so that two crews' hours both count.
+		// If the office has cancelled the order since it was listed, that comes back as a conflict.
 		return c.tablet.Apply(
 			client.Add(c.order(args[0]), client.Fields{"hours": json.Number(args[1])}),
-			client.Patch(c.order(args[0]), client.Fields{"status": "done"}),
+			client.Patch(c.order(args[0]), client.Fields{"status": "done"}).FromVersion(c.shown[args[0]]),
 		)
 	case command == "note" && n >= 2:
 		note := client.Ref{Region: c.region, Type: noteType, ID: rand.Text()}
 		return c.tablet.Apply(client.Put(note, client.Fields{"text": strings.Join(args[1:], " ")}).At(args[0]))
 	case command == "handover" && n == 2:
-		return c.tablet.Move(c.order(args[0]), args[1], "")
+		return c.tablet.Apply(client.Move(c.order(args[0]), args[1]).At("").FromVersion(c.shown[args[0]]))
 	case command == "problems":
 		return c.listProblems()
 	case command == "dismiss" && n == 1:
@@ -80,6 +82,7 @@ func (c *crew) listOrders(ctx context.Context) error {
 		if err := errors.Join(err, r.Fields.Decode(&o)); err != nil {
 			return err
 		}
+		c.shown[r.ID] = r.Version
 		fmt.Fprintf(c.out, "%s at %s: %s, %s [%s]\n", r.ID, r.Place, o.Summary, strings.TrimSpace(o.Status+" "+o.Crew), r.State)
 	}
 	return nil

@@ -43,7 +43,7 @@ func run(ctx context.Context, store string, config client.Config, region string,
 	defer background.Wait()
 	defer func() { err = errors.Join(err, tablet.Close()) }()
 
-	crew := &crew{tablet: tablet, region: region, out: out}
+	crew := &crew{tablet: tablet, region: region, out: out, shown: map[string]client.Version{}}
 	// Orders come first, so that the crew can start while the notes are still arriving.
 	if err := errors.Join(tablet.SetNeeds(crew.need(orderType), crew.need(noteType)), tablet.Index("status")); err != nil {
 		return err

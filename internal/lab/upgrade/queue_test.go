@@ -94,6 +94,10 @@ var queueStories = map[string]func(a *app){
 		}
 		a.ends("north/pump synced hours=11 power=off; " + openValve)
 	},
+	"with a draft": func(a *app) {
+		a.upgrade("").officeSets("pump", "power", `"locked out"`).sync().apply(powerOn)
+		a.ends("north/pump problem hours=10 power=on; " + openValve + "; patch pump is overwrote")
+	},
 	"awaiting its value": func(a *app) {
 		a.attach("begin", "first").apply(addHours(1)).kill()
 		a.upgrade("late WHERE NOT complete").ends("north/pump synced hours=11 power=off; " + openValve)

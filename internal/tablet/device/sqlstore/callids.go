@@ -42,7 +42,7 @@ func (v *verdicts) rejectRepeated(rows []*editRow, outcome func(*editRow) *pb.Ou
 
 // asRepeats tells each edit which of these problems' edits it makes again, if any. It leaves out the adds that are known to have applied.
 // Of equal ones it takes the last, which the office would have applied last.
-func (t *tx) asRepeats(edits []Edit, resolved []int64) []Edit {
+func (t *tx) asRepeats(edits []Edit, resolved []int64, sources Sources) []Edit {
 	if len(resolved) == 0 || len(edits) == 0 {
 		return edits
 	}
@@ -56,14 +56,19 @@ func (t *tx) asRepeats(edits []Edit, resolved []int64) []Edit {
 	var named []Edit
 	for _, e := range slices.Backward(edits) {
 		id := [2]string{e.Type, e.Id}
-		problems := byRecord[id]
+		problems, source := byRecord[id], sources[e.Edit]
 		at := slices.IndexFunc(problems, func(p Problem) bool { return p.Edit.sameEffect(e) })
 		if at < 0 && e.Op == pb.Edit_PUT { // it may differ in no more than its place
 			e.Edit = proto.CloneOf(e.Edit)
 			e.Carries = e.carriedFrom(problems)
 		}
 		if at < 0 {
-			named = append(named, e.dividedAmong(problems)...)
+			for _, part := range e.dividedAmong(problems) {
+				named = append(named, part)
+				if source != nil {
+					sources[part.Edit] = source
+				}
+			}
 			continue
 		}
 		if p := problems[at]; !e.accumulates() || p.Outcome.Rejection.GetCode() != record.CodeRepeated {

@@ -21,6 +21,9 @@ func (s *Store) Commit(c *device.Commit) error {
 	s.staging.Lock()
 	defer s.staging.Unlock()
 	err := s.commit(c)
+	if err == nil && len(c.Apply)+len(c.Drop) > 0 {
+		s.saveFirstReads()
+	}
 	if err == nil && slices.ContainsFunc(c.Unstage, func(group record.GroupID) bool { return s.buffer.is(c.Table.Name, group) }) {
 		s.dropBuffer()
 	}
@@ -57,7 +60,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		maps.Copy(staying, leaving)
 		departures := t.departures(c.Table.Name, staying)
 		table, after, before := c.Table.Name, c.After(), t.overlayState.groups
-		a := &applier{tx: t, table: table, dirty: ids{}, models: s.models.of(c.Table.Models)}
+		a := &applier{tx: t, table: table, dirty: ids{}, former: map[string]formerRow{}, models: s.models.of(c.Table.Models)}
 		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
 			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
@@ -81,6 +84,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 			if a.removed != nil { // such a row may hide an older one
 				maps.Copy(a.removed, t.tangledCopies(table, keys))
 			}
+			a.forgetPasts(inRange+" AND layer = 0 AND NOT tangled", table, keys)
 			a.clear(keys)
 		}
 		unseen := t.unseen(table, a.removed, c.Add)
@@ -94,6 +98,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 			return
 		}
 		t.keepInView(departures)
+		a.notePasts(c)
 		maps.Copy(a.dirty, staying)
 		t.dropDeparted(table, after.Whole(), a.dirty, edited)
 		for _, g := range c.Remove {
@@ -132,18 +137,27 @@ type applier struct {
 	models  wire.Models
 
 	digestChange uint64 // by the log that is being replayed
+
+	// replaced.go explains these.
+	former map[string]formerRow // by id
+	filled []record.Range
+	stage  *device.Stage // that is being applied
+	fresh  bool          // its snapshot is filling an empty range
 }
 
 func (a *applier) apply(stage *device.Stage) {
 	data, keys := a.stagedBytes(a.table, stage, a.buffer), stage.Goal.Range
 	var digest uint64
 	var err error
+	a.stage = stage
 	if stage.HasSnapshot {
+		a.noteSnapshot(keys)
 		a.noteRemoved(keys, true)
 		a.clear(keys)
 		digest, err = a.load(keys, data[:stage.SnapshotSize])
 		a.noteRemoved(keys, false)
 	}
+	defer func() { a.fresh = false }()
 	if log := data[stage.SnapshotSize:]; err == nil && (len(log) > 0 || !stage.HasSnapshot) {
 		a.digestChange = 0
 		err = a.replay(keys, log)
@@ -222,6 +236,9 @@ func (a *applier) read(keys record.Range, id string) *draft {
 		if r.ColumnBool(3) {
 			a.dirty[id] = true
 		}
+	}
+	if !a.fresh {
+		a.noteFormer(id, d.Record)
 	}
 	return d
 }

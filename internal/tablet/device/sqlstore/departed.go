@@ -115,6 +115,9 @@ func (t *tx) dropDeparted(table record.Table, whole bool, dirty, edited ids) {
 		// One that hides an older row stays, as when an id is deleted and then used in another group.
 		rows := t.copies(name)
 		if arrived := len(rows) > 0 && !rows[0].departed; arrived || whole && (len(rows) == 0 || len(rows) == 1 && !edited[id] && !t.isKept(name, rows[0].Key)) {
+			if !arrived && len(rows) == 1 {
+				t.noteNeverArrived(name, rows[0].Record)
+			}
 			t.forgetDeparted(name)
 		}
 		dirty[id] = true

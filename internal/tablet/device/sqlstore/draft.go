@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -151,7 +152,7 @@ func (h *history) redraft(failedIn record.Sequence) drafts {
 				seen.lay(e.asked)
 			}
 			if own && e.Op == pb.Edit_MOVE {
-				d.moved[e.number+1] = seen.record()
+				d.moved[e.number+1] = versions.WithoutPlaceholders(seen.record())
 			}
 			d.needed[e.number], certain = true, certain && e.saved
 		}

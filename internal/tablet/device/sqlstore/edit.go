@@ -13,6 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -58,27 +59,28 @@ func (s *Store) enqueue(region string, edits []*pb.Edit, perCall int) (first int
 // It refuses an edit that does not apply to what the app sees, and notes in each what its writer saw. A put or a delete asks for that
 // by having a SeenHash of any value; without one it overwrites. An empty user stands for the one who was last signed in.
 func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
-	return s.ApplyWith(Ticket{}, user, edits, dismiss...)
+	return s.ApplyWith(Ticket{}, user, edits, nil, dismiss...)
 }
 
-// ApplyWith is Apply with a ticket.
-func (s *Store) ApplyWith(ticket Ticket, user string, edits []Edit, dismiss ...int64) error {
+// ApplyWith is Apply with a ticket, and the versions that the edits name.
+func (s *Store) ApplyWith(ticket Ticket, user string, edits []Edit, sources Sources, dismiss ...int64) error {
 	return s.write(durable|grows, func(t *tx) {
-		t.applyWith(ticket, user, edits, dismiss)
+		t.applyWith(ticket, user, edits, sources, dismiss)
 		t.overtakeLateRequests(edits)
 	})
 }
 
-func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, dismiss []int64) {
+func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources, dismiss []int64) {
 	t.keepTicket(ticket)
-	edits = t.asRepeats(edits, dismiss)
+	edits = t.asRepeats(edits, dismiss, sources)
 	retriable, failedPuts := t.retriable(dismiss, edits), t.failedPuts(dismiss)
 	failedRequests, unjudged := t.failedRequests(dismiss), t.unjudgedAmong(dismiss)
+	overwritten := t.noteResolved(dismiss)
 	for _, number := range dismiss {
 		t.dismiss(number)
 	}
 	w := t.newWriter(user)
-	w.forApp, w.retriedPuts, w.unjudged = true, failedPuts, unjudged
+	w.forApp, w.retriedPuts, w.unjudged, w.sources, w.overwritten = true, failedPuts, unjudged, sources, overwritten
 	var retries []retry
 	linkRetry := func(call []Edit, requested bool) {
 		if retried := takeRetried(call, &retriable); retried.calls != nil {
@@ -119,6 +121,11 @@ type writer struct {
 
 	retriedPuts []failedPut
 	unjudged    unjudgedEdits
+
+	// forms.go explains these.
+	sources     Sources
+	authors     map[device.RecordName]versions.Author
+	overwritten map[device.RecordName]bool
 }
 
 // written is a record that a writer edits.
@@ -127,6 +134,11 @@ type written struct {
 	hidden bool  // the store holds it, but the app cannot read it
 	based  bool  // base is known
 	base   int64 // of its next edit
+}
+
+func (r *written) hide() {
+	r.set(record.Record{})
+	r.hidden, r.based = true, false
 }
 
 func (t *tx) newWriter(user string) *writer {
@@ -138,7 +150,10 @@ func (t *tx) newWriter(user string) *writer {
 	case user != "":
 		t.signIn(user)
 	}
-	return &writer{tx: t, author: cmp.Or(user, t.user), now: time.Now(), next: t.lastEdit() + 1, ids: t.idBase(), records: map[device.RecordName]*written{}}
+	return &writer{
+		tx: t, author: cmp.Or(user, t.user), now: time.Now(), next: t.lastEdit() + 1, ids: t.idBase(),
+		records: map[device.RecordName]*written{}, authors: map[device.RecordName]versions.Author{},
+	}
 }
 
 func (w *writer) beginCall() { w.call = w.next }
@@ -204,23 +219,40 @@ func (w *writer) apply(e *editRow) error {
 	if err != nil {
 		return err
 	}
-	e.Edit = w.rebased(e.Edit, &r.editing)
+	verdict := w.review(e.Edit, &r.editing)
+	e.Edit.Edit = verdict.Edit
+	if verdict.SawNone {
+		r.hide()
+	}
 	outdated := first.outdated(e.Edit, &r.editing) // then no base is what its author saw, so it is frozen
 	if !r.based {
 		seen, awaited := w.seen(e.name())
-		if !outdated {
+		if !outdated && !verdict.Differs() {
 			r.base = w.saveBase(seen)
 		}
 		r.based, e.goesTo = true, awaited
 	}
+	seen, existed := &r.editing, r.exists()
+	if verdict.Differs() {
+		seen = &editing{whole: verdict.Seen(r.record())}
+		defer func() { r.based = !existed }() // only the rest of a call to a record that has gone shares its base
+	}
 	if outdated {
 		r.base = 0
+	} else if verdict.Differs() {
+		r.base = w.saveBase(w.baseAsSeen(e.name(), verdict))
 	}
 	e.base, e.decides = r.base, e.overwrites() && !r.exists() && !w.hasEdits(e.name())
+	if verdict.MayCreate {
+		e.hops = hopsOfGrounded
+	}
 	w.overtakeLate(e.Edit, &r.editing)
-	e.draft(&r.editing)
-	if r.exists() {
+	e.draft(seen)
+	if existed {
 		e.SeenIn, e.SeenAt = w.sighted(e.name(), r.copies)
+	} else if verdict.Differs() { // the call goes on with the record that its author saw, and shows wherever that is now
+		r.set(seen.record())
+		w.redraw(e.name())
 	}
 	if e.accumulates() {
 		e.Salt = uint32(w.session >> 32) // no other copy of the store makes edits in this opening
@@ -234,6 +266,9 @@ func (w *writer) apply(e *editRow) error {
 		return w.move(e, r)
 	}
 	rejection := w.queue(e)
+	if e.Op == pb.Edit_DELETE { // only the server judges what it has seen
+		r.set(record.Record{})
+	}
 	if outdated { // it shows as any other until the server has judged it
 		first.lend(e.Edit.Edit)
 		e.outline = nil
@@ -273,6 +308,8 @@ func (w *writer) move(e *editRow, r *written) error {
 	}
 	rejection, occupied := w.queue(e), target.exists()
 	target.set(moving)
+	w.reads.Add(versions.Scope(arrival.name()), w.reads.Of(versions.Scope(e.name())))
+	delete(w.authors, arrival.name())
 	target.base, target.based, r.based = r.base, true, false
 	arrival.key, arrival.moving = moving.Key, blob(moving.Body)
 	w.insert(arrival)
@@ -292,7 +329,7 @@ func (w *writer) record(name device.RecordName) *written {
 		r = &written{editing: editing{whole: w.shown(name), copies: w.copies(name)}}
 		r.base, r.based = w.openBases[name]
 		if w.forApp && r.exists() && w.hides(name, r.key()) {
-			r.whole, r.hidden, r.based = record.Record{}, true, false
+			r.hide()
 		}
 		w.records[name] = r
 	}

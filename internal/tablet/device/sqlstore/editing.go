@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -82,7 +83,7 @@ func (r *editing) noteSeen(e *pb.Edit) {
 		}
 	case pb.Edit_PATCH:
 		for _, f := range e.Fields {
-			f.Seen = new(r.fields().Get(f.Name).Fingerprint())
+			f.Seen = new(versions.Fingerprint(r.fields().Get(f.Name)))
 		}
 	case pb.Edit_ADD, pb.Edit_APPEND:
 		for _, f := range e.Fields {

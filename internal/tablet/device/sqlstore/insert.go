@@ -114,6 +114,7 @@ func (a *applier) insert(keys record.Range, records []record.Record) error {
 			if a.filling.note(a.table, id) && a.number(known, a.table, id) == 1 {
 				a.dirty[id] = true
 			}
+			a.noteInserted(id, r)
 			withFiles := record.MayNameFiles(r.Body)
 			if withFiles {
 				a.noteFiles(device.RecordName{Table: a.table, ID: id})

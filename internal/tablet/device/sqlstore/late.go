@@ -94,14 +94,11 @@ func (s *Store) BeginLate(user string, name device.RecordName, field string) (La
 			t.fail(ErrNotFound)
 		}
 		t.fail(validate(Edit{name.Region, e}))
-		r.noteSeen(e)
+		verdict := w.review(Edit{name.Region, e}, &r.editing)
+		(&editing{whole: verdict.Seen(r.record())}).noteSeen(e)
 		e.SeenIn, e.SeenAt = t.sighted(name, r.copies)
-		b, _ := w.seen(name)
-		if b != nil {
-			b = b.beneathAlso(t.edits("base = ?", b.number))
-		}
 		t.exec("INSERT INTO late (handle, next, author, time_ms, region, type, id, base, edit) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-			int64(patch), w.next, w.author, w.now.UnixMilli(), name, t.saveBase(b), e)
+			int64(patch), w.next, w.author, w.now.UnixMilli(), name, t.saveBase(w.baseAsSeen(name, verdict)), e)
 	})
 }
 

@@ -10,16 +10,21 @@ import (
 
 // migrate turns a store of an earlier format into one of today's. The tables get today's shape first, so that the mends can use today's code.
 func (t *tx) migrate(version int64) {
+	t.script(pastsSchema) // the store has saved no reads, so all that it holds counts as read
 	if version < 4 {
 		t.reshapeAsFormat4(version)
 	}
-	t.reshapeAsFormat5()
+	if version < 5 {
+		t.reshapeAsFormat5()
+	}
 	t.setting("user", &t.user)
 	if version < 4 {
 		t.mendAsFormat4(version)
 	}
 	t.loadOverlayState()
-	t.mendAsFormat5()
+	if version < 5 {
+		t.mendAsFormat5()
+	}
 	t.script(fmt.Sprint("PRAGMA user_version = ", format))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -24,6 +25,9 @@ func (s *Store) discard(c *device.Commit) error {
 	err := s.write(lazy, func(t *tx) {
 		for _, group := range c.Unstage {
 			t.exec("DELETE FROM stages WHERE "+ofStage, table, group)
+		}
+		for _, keys := range c.Drop {
+			t.noteRange(table, keys, versions.Forgotten)
 		}
 		for _, g := range c.Remove {
 			if slices.ContainsFunc(c.Drop, g.Range.Overlaps) {

@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -53,7 +54,12 @@ func (r *reader) mayRead(table, column, schema, view string) bool {
 
 func addFunctions(conn *sqlite3.Conn) error {
 	const pure = sqlite3.DETERMINISTIC | sqlite3.INNOCUOUS
-	return errors.Join(conn.CreateFunction("field", 2, pure, field), conn.CreateFunction("field_json", 2, pure, fieldJSON))
+	return errors.Join(conn.CreateFunction("field", 2, pure, field), conn.CreateFunction("field_json", 2, pure, fieldJSON), conn.CreateFunction("version", 2, pure, versionOf))
+}
+
+// versionOf takes the columns key and fields.
+func versionOf(out sqlite3.Context, args ...sqlite3.Value) {
+	out.ResultText(versions.Text(record.Record{Key: record.Key(args[0].RawBlob()), Body: args[1].RawBlob()}))
 }
 
 // fieldJSON is a field exactly as it is stored, also a number that SQL would round.

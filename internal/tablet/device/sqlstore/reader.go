@@ -185,6 +185,7 @@ func (r *reader) call(ctx context.Context, work func() error) error {
 func (r *reader) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	result := &rows{reader: r}
 	result.ctx, result.release = r.store.untilClose(ctx)
+	r.store.noteRead(ctx)
 	err := result.start(query, args)
 	if err != nil {
 		result.finish()
@@ -265,6 +266,7 @@ type rows struct {
 	release func()
 	stmt    *sqlite3.Stmt
 	columns []string
+	begun   bool // it has its snapshot
 }
 
 func bindArguments(stmt *sqlite3.Stmt, args []driver.NamedValue) (err error) {
@@ -292,6 +294,10 @@ var ErrErased = errors.New("the operator has ordered this device erased: its uns
 
 func (r *rows) Next(into []driver.Value) error {
 	err := r.step(into)
+	if !r.begun {
+		r.begun = true
+		r.store.noteRead(r.ctx)
+	}
 	if errors.Is(err, ErrClosed) {
 		r.store.mu.Lock()
 		defer r.store.mu.Unlock()

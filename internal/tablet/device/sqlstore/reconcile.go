@@ -9,6 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -36,6 +37,9 @@ func (s *Store) reconcile() error {
 		lost = append(lost, t.dropUndecodable("late", "edit")...)
 		lost = append(lost, t.recheckRequests()...)
 		t.script("UPDATE edits SET base = NULL; UPDATE late SET base = NULL; DELETE FROM bases") // any may have lost an edit that lay on it
+		if slices.ContainsFunc([]string{dbfile.Anything, "groups", "pasts", "range_events", "long_removed"}, func(table string) bool { return slices.Contains(lost, table) }) {
+			t.noteRange(record.Table{}, record.Range{}, versions.Forgotten)
+		}
 		t.recheckCopy()
 		t.recheckQueue(lost)
 		t.reportLoss(lost)
@@ -106,6 +110,7 @@ func (t *tx) recheckGroups() func(record.Table) device.Groups {
 		for i := range table.Groups {
 			if g := &table.Groups[i]; t.digest(table.Name, g.Range) != g.Digest {
 				g.Repair = true
+				t.noteRange(table.Name, g.Range, versions.Forgotten)
 				t.saveGroup(table.Name, *g)
 				t.exec("DELETE FROM stored WHERE "+inRange+" AND layer = 0 AND "+mayBeZeroed, table.Name, g.Range)
 			}

@@ -66,7 +66,7 @@ func (s *Store) CompleteRequest(ticket Ticket, user string, l *LateRequest, patc
 			t.newVerdicts().addProblem(&editRow{Edit: patch, call: w.next, author: w.author}, &pb.Outcome{Conflict: kept}, false)
 			return
 		}
-		t.applyWith(ticket, user, []Edit{patch}, nil)
+		t.applyWith(ticket, user, []Edit{patch}, nil, nil)
 		t.committed = func() {
 			for _, later := range s.lateRequests[slices.Index(s.lateRequests, l)+1:] {
 				if later.name == l.name && later.field == l.field {

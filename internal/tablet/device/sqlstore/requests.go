@@ -122,16 +122,23 @@ func (w *writer) requestEdit(r *request.Request, content *requestContent, made E
 		return err
 	}
 	e, view := &editRow{Edit: made}, editing{whole: seen}
-	e.Edit = w.rebased(made, &view)
-	e.draft(&view)
+	verdict := w.review(made, &view)
+	e.Edit.Edit = verdict.Edit
+	if verdict.SawNone {
+		seen, view, hidden = record.Record{}, editing{}, true
+	}
+	e.draft(&editing{whole: verdict.Seen(seen)})
 	creates := e.Op == pb.Edit_PUT && !seen.Exists()
+	if e.Op == pb.Edit_DELETE && verdict.Differs() { // only PostgreSQL judges what it has seen
+		e.SeenHash = new(seen.Hash())
+	}
 	if seen.Exists() || creates {
 		if rejection := view.apply(e.Edit.Edit); rejection != nil {
 			return wire.ErrorOf(rejection)
 		}
 	}
-	content.fallbacks = append(content.fallbacks, w.fallbacks(len(content.edits), e, seen, view.record(), first == nil)...)
-	described := request.Describe(e.Region, e.Edit.Edit, seen)
+	content.fallbacks = append(content.fallbacks, w.fallbacks(len(content.edits), e, seen, view.record(), first == nil && !verdict.Doubted)...)
+	described := request.Describe(e.Region, e.Edit.Edit, verdict.Seen(seen))
 	first.lendTo(&described)
 	if len(described.Require) > 0 && content.creates(name) { // it has just held, on the request's own values, and PostgreSQL has no row to show them
 		described.Require = nil

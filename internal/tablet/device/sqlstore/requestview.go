@@ -24,11 +24,23 @@ type lackedEdit struct {
 }
 
 // lackedBy returns the edits to lay over a record as the copy has it, which may be not at all. It notes those that the record includes.
-func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lackedEdit) {
+func (t *tx) lackedBy(name device.RecordName, held record.Record) []lackedEdit {
+	lacked, included := t.sortRequests(name, held)
+	for _, number := range included {
+		for _, madeFor := range t.names("UPDATE requested SET marked = 1 WHERE number = ? RETURNING region, type, id", number) {
+			if madeFor != name {
+				t.redraw(madeFor)
+			}
+		}
+	}
+	return lacked
+}
+
+// sortRequests changes nothing. Of the edits that the record includes, it returns the numbers of those that are not noted as such yet.
+func (t *tx) sortRequests(name device.RecordName, held record.Record) (lacked []lackedEdit, included []int64) {
 	const query = "SELECT requested.number, request, mark_key, region, marked, iif(revived_until IS NULL, stale, NULL), saved, edit, requested.tail, verdict IS NOT NULL, requests.id, asked IS NOT NULL FROM " +
 		shownRequests + " AND type = ? AND requested.id = ? ORDER BY requested.number"
 	var marks request.Marks
-	var included []int64
 	for r := range t.rows(query, name.Type, name.ID) {
 		if marks == nil {
 			marks = request.MarksOf(held.Body)
@@ -51,14 +63,7 @@ func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lack
 			lacked = append(lacked, lackedEdit{r.put(7), r.ColumnInt64(0), r.ColumnText(10), r.ColumnBool(6), r.ColumnBool(11)})
 		}
 	}
-	for _, number := range included {
-		for _, madeFor := range t.names("UPDATE requested SET marked = 1 WHERE number = ? RETURNING region, type, id", number) {
-			if madeFor != name {
-				t.redraw(madeFor)
-			}
-		}
-	}
-	return lacked
+	return lacked, included
 }
 
 // withRequests returns what the app is to see of a record, and in which layer. Edits from before its type was published may lie beneath.

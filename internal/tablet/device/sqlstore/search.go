@@ -16,6 +16,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/geo"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device/fulltext"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 )
 
 // longestSearchText is in bytes.
@@ -68,6 +69,11 @@ func (s *Store) Search(ctx context.Context, search Search) ([]Found, error) {
 		return nil, err
 	}
 	search.Limit = cmp.Or(search.Limit, math.MaxInt)
+	if search.Table.Region != "" && search.Table.Type != "" && search.Where == "" { // a condition may look into other tables
+		ctx = Within(ctx, &versions.Scope{Table: search.Table})
+	}
+	s.noteRead(ctx)
+	defer s.noteRead(ctx)
 	for {
 		f := &finder{Search: search, query: fulltext.Parse(search.Text)}
 		err := s.withReader(ctx, f.run)

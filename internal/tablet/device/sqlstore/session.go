@@ -20,6 +20,7 @@ func (s *Store) beginSession() error {
 		t.setting("session", &last)
 		t.setting("user", &t.user)
 		t.loadFileMark()
+		t.loadReads(last.ID == 0)
 		t.saveSetting("session", session{id})
 		s.inherited = t.lastEdit()
 		var unended []device.Unended
@@ -66,6 +67,9 @@ func (t *tx) guard(session uint64) {
 
 func (s *Store) endSession() {
 	if s.session != 0 {
-		_ = s.write(lazy, func(t *tx) { t.saveSetting("session", session{}) }) // a failure costs no more than a crash does
+		_ = s.write(lazy, func(t *tx) { // a failure costs no more than a crash does
+			t.saveSetting("session", session{})
+			t.saveReads(true)
+		})
 	}
 }

@@ -213,8 +213,10 @@ func (t *tx) createSightViews() {
 }
 
 // ShownProblems is Problems without those that are kept from the user who reads.
-func (s *Store) ShownProblems() ([]Problem, error) {
-	problems, err := s.Problems()
+func (s *Store) ShownProblems() (problems []Problem, err error) {
+	err = s.read(func(t *tx) {
+		problems, s.listed = t.problems(), max(s.listed, t.number("SELECT max(number) FROM problems"))
+	})
 	return slices.DeleteFunc(problems, func(p Problem) bool { return !s.Sight().Shows(p.Author, p.Edit) }), err
 }
 

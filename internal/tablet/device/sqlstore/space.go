@@ -166,6 +166,7 @@ func (s *Store) deleteInBatches(c *device.Commit, table, size, where string, arg
 			for _, rowid := range rowids {
 				if table == "stored" {
 					t.noteFilesOf("WHERE rowid = ?", rowid)
+					t.forgetPasts("rowid = ? AND layer = 0", rowid)
 				}
 				t.exec("DELETE FROM "+table+" WHERE rowid = ?", rowid)
 			}

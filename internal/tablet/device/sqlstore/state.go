@@ -135,6 +135,7 @@ func (s *Store) SaveNeeds(needs []device.Need) error {
 		}
 		t.saveNeeded(needs)
 		t.overlayState.needs = device.CoverageOf(needs)
+		t.noteRevealed(s.needs, t.overlayState.needs)
 		t.followNeeds(s.needs, t.overlayState.needs)
 		t.followNeeds(t.overlayState.needs, s.needs)
 		// Of a moved record's two rows, its edits lie on the one that is needed.

@@ -24,10 +24,11 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 )
 
 const (
-	format        = 5
+	format        = 6
 	applicationID = 0x47724c67 // "GrLg"
 	// secure_delete makes a purge leave no trace in free pages. The log keeps its size between the checkpoints of a download.
 	pragmas = `PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
@@ -75,6 +76,7 @@ type Store struct {
 	health  health
 	readers *sql.DB
 	queries queries
+	reads   versions.Reads
 	sight   atomic.Pointer[Sight]
 	queued  atomic.Int64 // the bytes of the edits without a receipt, and of those that have got one since a sync last ended
 
@@ -85,6 +87,7 @@ type Store struct {
 	inherited   int64 // the last edit that another copy of the store may have
 	user        string
 	awaited     int64          // the first edit whose author the app has been asked for; 0 if no answer is due
+	listed      int64          // the last problem that the app may have been shown
 	erasing     bool           // it is about to be erased
 	learned     device.Cluster // as it was by then
 	adopted     bool           // edits have got their author since the engine last asked
@@ -167,8 +170,8 @@ func (s *Store) closeFile() (err error) {
 	_ = s.flush() // what is lost is downloaded again
 	s.dropBuffer()
 	s.staging.Unlock()
-	s.endSession()
 	s.endQueries()
+	s.endSession() // it saves their reads
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil {

@@ -15,7 +15,7 @@ func TestATicketKeepsItsAttachmentNoLongerThanItsEditDoes(t *testing.T) {
 	s := open(t, Options{}, filepath.Join(t.TempDir(), "store.db"))
 	ticket := Ticket{Caller: "tab", Number: 1, Oldest: 1, Result: `{"$file":"` + strings.Repeat("a", 64) + `","size":1,"name":"private\u003c.jpg"}`}
 	put := &pb.Edit{Op: pb.Edit_PUT, Type: "order", Id: "1", Fields: []*pb.Field{{Name: "photo", Value: []byte(ticket.Result)}}}
-	must(t, s.ApplyWith(ticket, "ana", []Edit{{"north", put}}))
+	must(t, s.ApplyWith(ticket, "ana", []Edit{{"north", put}}, nil))
 	must(t, s.ForgetResults())
 	if done, value, err := s.Outcome(ticket); !done || string(value) != ticket.Result || err != nil {
 		t.Errorf("while its edit waits: %v, %s, %v", done, value, err)

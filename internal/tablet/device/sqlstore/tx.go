@@ -13,6 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 )
 
 // tx is a transaction on the store's one writing connection. After its first failure it does nothing, so callers check once.
@@ -22,6 +23,7 @@ type tx struct {
 	overlayState overlayState          // the needs and groups as the transaction leaves them
 	changed      map[record.Table]bool // what the app can see of these has changed
 	notedFiles   bool
+	reached      versions.Moment      // if it has events; see pasts.go
 	rowsBefore   map[int64]indexedRow // by rowid, the changed rows as the search indexes still have them
 	redrawn      map[device.RecordName]bool
 	spared       map[device.RecordName]bool // see sparing.go
@@ -88,6 +90,9 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 		s.user, s.filling = user, nil
 		clear(s.openBases)
 		return err
+	}
+	if t.reached != 0 {
+		s.reads.Reach(t.reached)
 	}
 	if committed != nil {
 		committed()

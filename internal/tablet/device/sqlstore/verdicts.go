@@ -248,6 +248,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	v.doomLate(e, parked)
 	v.unshelveOvertaken(e)
 	v.deleteEdit(e)
+	v.noteUndone(e)
 	for _, region := range []string{e.Region, cmp.Or(e.goesTo, e.Region), cmp.Or(e.origin, e.Region)} {
 		v.dirty[in(e.name(), region)] = true
 	}

@@ -1,0 +1,153 @@
+package sqlstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A download may change a record between the app's read and its edit. This file has package versions review each edit for that.
+
+type scopeKey struct{}
+
+// Within returns a context for a query that reads no more than a scope. With nil its results do not reach the app.
+func Within(ctx context.Context, scope *versions.Scope) context.Context {
+	return context.WithValue(ctx, scopeKey{}, scope)
+}
+
+// noteRead comes before a query takes its snapshot, and after.
+func (s *Store) noteRead(ctx context.Context) {
+	if scope, narrowed := ctx.Value(scopeKey{}).(*versions.Scope); !narrowed || scope != nil {
+		s.reads.Note(*cmp.Or(scope, new(versions.Scope)))
+	}
+}
+
+// Sources has the versions that edits name.
+type Sources map[*pb.Edit]*versions.Version
+
+// shownRecord is a versions.Shown.
+type shownRecord struct{ *editing }
+
+func (r shownRecord) Key() record.Key               { return r.key() }
+func (r shownRecord) Get(field string) record.Field { return r.fields().Get(field) }
+func (r shownRecord) Record() record.Record         { return r.record() }
+
+// review returns the verdict on an edit of a record that shows like this. It keeps what a put may have meant, and does not set, in a problem.
+func (w *writer) review(made Edit, now *editing) versions.Verdict {
+	name, e := made.name(), w.rebased(made, now)
+	author, known := w.authors[name]
+	if !known {
+		author = w.authorOf(name)
+		author.Start = now.record()
+	}
+	author.From = w.sources[made.Edit]
+	verdict := author.Review(e.Edit, shownRecord{now})
+	author.Call = append(author.Call, e.Edit)
+	w.authors[name] = author
+	if verdict.Kept != nil {
+		w.newVerdicts().addProblem(&editRow{Edit: e, call: cmp.Or(w.call, w.next), author: w.author}, &pb.Outcome{Conflict: verdict.Kept}, false)
+	}
+	if e.Op == pb.Edit_PUT && verdict.Edit == e.Edit && !verdict.SawNone { // the app knows the record now, as if it had read it
+		w.reads.Note(versions.Scope(name))
+	}
+	return verdict
+}
+
+func (w *writer) authorOf(name device.RecordName) versions.Author {
+	// A record that the store is moving here has its past where it comes from, and edits along the way.
+	source, before, regions := name, w.next, []string{name.Region}
+	for {
+		arrivals := w.edits(ofRecord+" AND "+mayReplace+" AND op = ? AND number < ?", source, int(opArrival), before)
+		if rows := w.copies(source); len(arrivals) == 0 || len(rows) > 0 && arrivals[len(arrivals)-1].heldBy(rows[0].group) {
+			break
+		}
+		last := arrivals[len(arrivals)-1]
+		source, before = w.sourceOfArrival(last), last.number
+		if !slices.Contains(regions, source.Region) {
+			regions = append(regions, source.Region)
+		}
+	}
+	downloaded := w.inCopy(source).record()
+	author := versions.Author{Read: w.reads.Of(versions.Scope(name)), Past: w.past(source, downloaded.Key)}
+	if w.overwritten[name] { // its problem has shown the app the record as of its own edit
+		author.Read = versions.Span{First: 1, Last: w.reads.Now()}
+	}
+	author.Queued = func() (_ record.Record, drafts []*pb.Edit) {
+		for _, e := range w.historyIn(name, regions, isShown+" AND "+isMade).rows {
+			if e.Op == pb.Edit_MOVE && e.MovedTo == name.Region { // it brings the record here
+				drafts = append(drafts, &pb.Edit{Op: pb.Edit_PATCH, Place: e.Place})
+			} else if rows := w.copies(e.name()); len(rows) == 0 || !e.heldBy(rows[0].group) {
+				drafts = append(drafts, e.Edit.Edit)
+			}
+		}
+		for _, e := range w.lackedBy(name, downloaded) {
+			drafts = append(drafts, e.Edit)
+		}
+		return downloaded, drafts
+	}
+	return author
+}
+
+// baseAsSeen returns a new base for an edit with this verdict, or nil if it has to be frozen.
+func (w *writer) baseAsSeen(name device.RecordName, verdict versions.Verdict) *base {
+	if !w.record(name).exists() {
+		return &base{Record: verdict.Seen(record.Record{})}
+	}
+	b, _ := w.seen(name)
+	if b == nil || !b.Exists() && verdict.Differs() {
+		return nil
+	}
+	b = b.beneathAlso(w.edits("base = ?", b.number))
+	b.Record = verdict.Seen(b.Record)
+	return b
+}
+
+// noteUndone is for an edit that leaves the queue unsaved.
+func (v *verdicts) noteUndone(e *editRow) {
+	if moved := (record.Record{Key: e.key, Body: e.moving}); e.Op == opArrival && v.answered.Upload != nil && v.inCopy(e.name()).key() == "" {
+		// The server has refused the move, and a form may show its record in the target.
+		v.changePast(e.name(), func(past versions.Past) versions.Past {
+			return past.After(versions.Download{Before: moved, Expected: moved}, v.tick())
+		})
+		return
+	}
+	for _, undone := range append(v.requestedEdits(e), e) {
+		if name := undone.name(); name.Type != request.Type && (v.removed[name] == nil || undone.Op == pb.Edit_PUT) {
+			v.changePast(name, func(past versions.Past) versions.Past {
+				return past.Undone(undone.Op == pb.Edit_PUT && v.inCopy(name).key() == "")
+			})
+		}
+	}
+}
+
+// noteResolved is for problems that the app is about to dismiss. It returns the records in which their edits have overwritten values.
+func (t *tx) noteResolved(numbers []int64) map[device.RecordName]bool {
+	overwritten := map[device.RecordName]bool{}
+	if len(numbers) == 0 {
+		return overwritten
+	}
+	for _, p := range t.problemsWhere("number IN (SELECT value FROM json_each(?))", asJSON{numbers}) {
+		var unapplied *pb.Edit
+		switch conflict := p.Outcome.Conflict; {
+		case conflict.GetCode() == record.ConflictOverwrote:
+			overwritten[p.Edit.name()] = true
+		case conflict.GetCode() == record.ConflictKeptServer:
+			unapplied = &pb.Edit{Op: pb.Edit_PATCH, Fields: conflict.Lost, Place: conflict.LostPlace}
+		case record.Aborts(conflict.GetCode()):
+			unapplied = &pb.Edit{Op: pb.Edit_DELETE}
+		case !p.Parked && slices.Contains(t.requestedTypes(), p.Edit.Type): // only PostgreSQL knows whether it was for a conflict
+			draft, _ := t.keptDraft(p)
+			unapplied = draft.Edit
+		}
+		if unapplied != nil {
+			t.changePast(p.Edit.name(), func(past versions.Past) versions.Past { return past.Told(p.Number, unapplied) })
+		}
+	}
+	return overwritten
+}
