@@ -17,6 +17,12 @@ func (p *player) apply(orders []order) error {
 	var edits []*edit
 	records := t.records
 	for _, o := range orders {
+		if o.fromForm {
+			if e := p.fromForm(o); e != nil {
+				edits = append(edits, e)
+			}
+			continue
+		}
 		if o.region == anywhere {
 			o.region = t.shownIn(o.id)
 			if o.region == anywhere && o.op == "create" {
@@ -47,14 +53,15 @@ func (p *player) queue(edits []*edit, resolving []*problem) error {
 	}
 	var made []client.Edit
 	for _, e := range edits {
-		if err := p.get(e.ref); err != nil {
+		source, err := p.sourceOf(e)
+		if err != nil {
 			return err
 		}
 		given := *e
 		if e.stale != nil {
 			given.values = *e.stale
 		}
-		made = append(made, p.clientEdit(&given))
+		made = append(made, madeFrom(p.clientEdit(&given), source, e.unnamed))
 	}
 	var err error
 	var retries set
@@ -67,6 +74,8 @@ func (p *player) queue(edits []*edit, resolving []*problem) error {
 	got := client.Code(err)
 	if errors.Is(err, client.ErrNotFound) {
 		got = notFound
+	} else if err == nil {
+		got = accepted
 	}
 	if (err != nil || len(refusals) > 0) && !slices.Contains(refusals, got) {
 		return failf("apply", "%v returns %v, and should return one of %q", edits, err, refusals)
@@ -85,7 +94,8 @@ func (p *player) queue(edits []*edit, resolving []*problem) error {
 // What Apply can refuse with, besides a code.
 const (
 	notFound = "not found"
-	unclear  = "unclear" // the manual does not tell, so the story leaves the step out
+	accepted = "accepted" // among the reasons, this makes the others optional
+	unclear  = "unclear"  // the manual does not tell, so the story leaves the step out
 )
 
 // divide returns one call for each region, and the reasons that Apply has to refuse the edits. It notes what each edit sees.
@@ -100,12 +110,19 @@ func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
 		}
 		e.call, calls[i].edits = calls[i], append(calls[i].edits, e)
 		e.seen, e.bases = records[e.id][e.region], p.model.bases(&t.view, e.ref)
+		e.calm = !t.changed.has(int(e.id)) && !t.narrowed
 		before := edited[e.id]
 		switch {
+		case before != nil && (before.form != nil || e.form != nil || before.op == client.OpPut && before.unclear()):
+			refusals = append(refusals, unclear)
 		case before != nil && (before.region != e.region || e.seen.exists() && !t.needs.cover(e.region, e.seen)):
 			refusals = append(refusals, unclear)
 		case len(e.call.edits) > 1 && (e.op == client.OpMove || e.call.edits[0].op == client.OpMove):
 			refusals = append(refusals, unclear)
+		case e.form != nil && e.op == client.OpMove && records[e.id][e.to].exists():
+			refusals = append(refusals, unclear)
+		case e.form != nil:
+			refusals = append(refusals, e.catchUp(t.whole)...)
 		case !e.seen.exists() && e.op != client.OpPut && e.op != client.OpDelete:
 			refusals = append(refusals, notFound)
 		case !e.meets(e.seen):
@@ -113,6 +130,7 @@ func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
 		case e.op == client.OpMove && records[e.id][e.to].exists():
 			refusals = append(refusals, unclear)
 		}
+		e.fillIn()
 		records[e.id][e.region], edited[e.id] = e.alone(e.seen), e
 	}
 	return calls, refusals
@@ -134,10 +152,10 @@ func (p *player) enrol(calls []*call, retries set) error {
 		if i < 0 && retries == 0 || len(listed) > len(calls) {
 			return failf("unsaved-missing", "Unsaved should have %d new calls, and has %+v", len(calls), listed)
 		}
-		c.number, c.after, c.retries, c.since = len(m.calls), t.live(), retries, m.worlds[0].indexes()
-		for _, w := range m.worlds {
-			for i, index := range w.indexes() {
-				c.since[i] = min(c.since[i], index)
+		c.number, c.after, c.retries, c.since = len(m.calls), t.live(), retries, m.leastIndexes()
+		for _, e := range c.edits {
+			if e.backdated {
+				c.since[e.id] = e.form.since[e.id]
 			}
 		}
 		m.calls = append(m.calls, c)
@@ -150,6 +168,11 @@ func (p *player) enrol(calls []*call, retries set) error {
 		}
 		p.note("%v", c)
 		p.count("calls")
+		for _, e := range c.edits {
+			if err := p.judgeLeftOut(e); err != nil {
+				return err
+			}
+		}
 		if retries != 0 {
 			if err := p.dismissOutdated(c); err != nil {
 				return err
@@ -310,6 +333,7 @@ func (p *player) setNeeds(words []string) error {
 	}
 	for r := range t.whole {
 		t.whole[r] &= t.needs[r]
+		t.narrowed = t.narrowed || t.needs[r] != everywhere
 	}
 	return t.SetNeeds(needs...)
 }

@@ -46,7 +46,16 @@ type edit struct {
 
 	seen  content
 	bases []base // the ways in which the tablet may have come to show that
+
+	form      *form // that it was made from, if that was not read just before
+	backdated bool  // its record has come or gone since, so seen and bases are the form's
+	unseen    set   // the slots of seen that a download has changed behind the form
+	unnamed   bool
+	calm      bool // no download or change of needs can have changed its record
 }
+
+// unclear reports whether the library may be unable to tell what an edit was made from. It then keeps both values, as a conflict.
+func (e *edit) unclear() bool { return e.unnamed && !e.calm }
 
 // base is a record of the copy, and the calls that reads have laid over it.
 type base struct {
@@ -96,7 +105,7 @@ func (e *edit) creates() bool { return e.op == client.OpPut && !e.seen.exists() 
 
 // mayCreate reports whether the edit is a put of a record that the copy may have lacked, though reads showed it.
 func (e *edit) mayCreate() bool {
-	return e.op == client.OpPut && slices.ContainsFunc(e.bases, func(b base) bool { return !b.content.exists() })
+	return e.op == client.OpPut && (e.unclear() || e.unseen.has(int(place)) && !e.form.seen.exists() || slices.ContainsFunc(e.bases, func(b base) bool { return !b.content.exists() }))
 }
 
 // sharesID reports whether the call has the id of one of an earlier call's edits, of those that counts accepts.

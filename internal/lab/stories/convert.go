@@ -13,7 +13,7 @@ import (
 
 // edit returns what an order comes to for an author who sees this record, or nil for a move to where it is.
 func (o order) edit(seen content) *edit {
-	e := &edit{op: client.Op(o.op), ref: o.ref, values: o.values, to: o.to, mustBeNew: o.mustBeNew, overwriting: o.overwriting, seen: seen}
+	e := &edit{op: client.Op(o.op), ref: o.ref, values: o.values, to: o.to, mustBeNew: o.mustBeNew, overwriting: o.overwriting, seen: seen, unnamed: o.unnamed}
 	if o.require != place {
 		e.require[o.require] = cmp.Or(seen[o.require], removed)
 	}

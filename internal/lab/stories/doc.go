@@ -26,6 +26,10 @@
 //	put x a=1 -b                a put of the record as it is shown, with these changes
 //	create x a=1                a put of just these fields, where x was last shown
 //	delete x                    also "move x B". Any edit may end in if:a (as it is shown), if:new or overwriting
+//	open x get                  opens a form, by one of: get, list, select, query, search. It stays open until it is saved or the user changes
+//	put x a=1 form              any edit, made from that form. Other edits are made from a Get just before
+//	patch x a=1 unnamed         any edit, which does not name the record that it was made from
+//	quiet                       nothing else reads the story's store, but for the step "list". Otherwise all is read after each step
 //	office patch x a=2          any one edit, by the office
 //	sync                        a whole sync, or the rest of one that is held
 //	sync until reply 1          holds it after so many more of: request, upload, reply, receipt, group, table. Other steps go on meanwhile

@@ -19,6 +19,7 @@ var Ingredients = []string{
 	"cut", "meanwhile", // syncs that are cut, and steps while a sync is held
 	"users", "reopen", "kill", "clone", "restore",
 	"large", "trim",
+	"forms", "unnamed", "quiet", // see slowApp
 }
 
 // staples are what any story can have. Their weights vary too, so that some stories are all adds, and some nearly all offline.
@@ -49,7 +50,7 @@ type generator struct {
 func Generate(seed uint64, allowed []string) Story {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), weights: map[string]int{"": 2}}
 	share := 30 + g.IntN(60)
-	for _, name := range Ingredients {
+	for _, name := range Ingredients[:slices.Index(Ingredients, "forms")] {
 		if weight, has := 1+g.IntN(3), g.IntN(100) < share; has && slices.Contains(allowed, name) {
 			g.weights[name] = weight
 		}
@@ -86,7 +87,43 @@ func Generate(seed uint64, allowed []string) Story {
 			g.sync()
 		}
 	}
+	g.slowApp(allowed)
 	return g.story
+}
+
+// slowApp has some of a story's edits made from forms that were opened earlier, and some not name their record.
+// It comes last, so that a seed without its ingredients is the story that the journal knows.
+func (g *generator) slowApp(allowed []string) {
+	has := func(name string, percent int) bool { return g.IntN(100) < percent && slices.Contains(allowed, name) }
+	forms, unnamed, quiet := has("forms", 60), has("unnamed", 50), has("quiet", 15)
+	ofTen := pick(g, 3, 7, 10)
+	story := g.story
+	g.story = nil
+	if quiet && unnamed {
+		g.add("quiet")
+	}
+	for _, s := range story {
+		for i := 0; s.verb == "apply" && i < len(s.orders); i++ {
+			s.orders[i].unnamed = unnamed && g.IntN(10) < ofTen
+			if forms && i == 0 && g.IntN(3) == 0 {
+				s.orders[i].fromForm = true
+				g.openForm(s.orders[i].id, quiet && unnamed)
+			}
+		}
+		g.story = append(g.story, s)
+	}
+}
+
+// openForm opens a form up to a few steps ago, and often has a rival's edit downloaded behind it.
+func (g *generator) openForm(i id, quiet bool) {
+	at := max(0, len(g.story)-g.IntN(7))
+	g.story = slices.Insert(g.story, at, step{verb: "open", words: []string{i.String(), pick(g, reads...)}})
+	if g.IntN(3) == 0 {
+		g.add("office " + g.rivalEdit() + "\nsync")
+	}
+	if quiet && g.IntN(3) == 0 {
+		g.add("list")
+	}
 }
 
 func pick[T any](g *generator, among ...T) T { return among[g.IntN(len(among))] }

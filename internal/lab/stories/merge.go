@@ -26,6 +26,7 @@ type expectation struct {
 	thinned bool
 	wished  set // the slots that failed calls have changed
 	parked  set // the slots whose values, as its author saw them, have parked adds or appends in them
+	blurred set // the slots in which it may meet a conflict all the same
 }
 
 func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
@@ -60,6 +61,9 @@ func (m *model) expects(e *edit, f fates) expectation {
 		x.records = x.thin(append(x.records, m.replay(e, b, f, &x)...))
 		for n := range ((b.laid | b.holds) & (f.failed | f.unsure)).each() {
 			for _, failed := range m.calls[n].edits {
+				if failed.id == e.id { // what its author had not seen beneath it, the later ones have not either
+					x.blurred |= failed.doubted()
+				}
 				if failed.id == e.id && failed.grows() {
 					x.wished |= failed.values.slots()
 					for s := range slots {
@@ -72,6 +76,9 @@ func (m *model) expects(e *edit, f fates) expectation {
 				}
 			}
 		}
+	}
+	if e.backdated {
+		x.records = distinct(slices.Concat(x.records, e.form.known))
 	}
 	m.expectations[key] = x
 	return x
@@ -300,7 +307,7 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 		switch {
 		case value == "" && (s == place || e.op != client.OpPut):
 		case e.grows() && s != place:
-			existed := record[s] == "" && (x.mayLack(s, "") || e.seen[s] != "" && !onServer)
+			existed := record[s] == "" && (x.mayLack(s, "") || e.doubts(s) || x.blurred.has(int(s)) || e.seen[s] != "" && !onServer)
 			if ch.allowed(existed, !onServer || x.mayHave(s, "") || e.seen[s] == "") {
 				r.removed[s] = value
 			} else {
@@ -309,9 +316,11 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 		case record[s] == stored(value):
 		case e.op == client.OpPut && x.parked.has(int(s)) && e.seen[s] == value:
 			// "It does not repeat a parked add or append."
-		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
+		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value) || e.form != nil && e.form.seen[s] == value && s == place,
+			x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s)) || e.doubts(s)):
 			// A put merges as a patch of what it changes, and this it does not.
-		case !ch.allowed(x.mayLack(s, record[s]) && (onServer || s == serverWins), x.mayHave(s, record[s]) || e.seen[s] == record[s] || !onServer):
+		case !ch.allowed((x.mayLack(s, record[s]) || e.doubts(s) || x.blurred.has(int(s))) && (onServer || s == serverWins),
+			(x.mayHave(s, record[s]) || e.seen[s] == record[s] || e.form != nil && e.form.knows(s, record[s])) && e.mayReplace(s, record[s]) || !onServer):
 			r.record[s] = stored(value)
 		case s == serverWins:
 			r.kept[s] = cmp.Or(value, removed)
@@ -337,7 +346,7 @@ func (r *merged) omit(lost set, before content, e *edit, ch *choices) {
 
 // obstacle returns the code of what keeps an edit from applying, if anything does.
 func obstacle(e *edit, record content, x expectation, ch *choices) string {
-	expected, unexpected := x.some(content.exists), x.mayHave(place, "") || !e.seen.exists()
+	expected, unexpected := x.some(content.exists) || e.unclear(), x.mayHave(place, "") || !e.seen.exists() || e.form != nil && !e.form.seen.exists()
 	switch {
 	case record.exists():
 	case e.op == client.OpDelete && !e.meets(record) && ch.either():
@@ -352,13 +361,14 @@ func obstacle(e *edit, record content, x expectation, ch *choices) string {
 		return "deleted"
 	}
 	if e.op == client.OpDelete && record.exists() && !e.overwriting {
-		same := true
+		same, seen := true, true
 		for s, value := range record {
-			same = same && x.mayHave(slot(s), value)
+			same, seen = same && x.mayHave(slot(s), value), seen && e.mayReplace(slot(s), value)
 		}
 		same = same && slices.Contains(x.records, record)
-		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists()
-		if ch.allowed(changed, same || record == e.seen || !e.meets(record)) {
+		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists() || e.doubted()|x.blurred != 0
+		same = (same || record == e.seen) && seen || e.form != nil && record == e.form.seen
+		if ch.allowed(changed, same || !e.meets(record)) {
 			return "changed"
 		}
 	}

@@ -244,6 +244,8 @@ func (m *model) surelyGuards(s *server, guard, later *edit) bool {
 	switch {
 	case guard.creates() && guard.overwriting && !guard.mustBeNew:
 		return false // it asks nothing of the record
+	case guard.creates() && guard.unclear() && !guard.mustBeNew:
+		return false // it may count as a put of a record that was read
 	case guard.op == client.OpMove && m.restored.has(guard.call.number) && m.mayHaveLostTrack(*s, guard.call):
 		return false // a rival had made the same move, so this one has moved nothing
 	case guard.region == later.region, guard.op == client.OpMove && guard.to == later.region:
@@ -280,6 +282,17 @@ func (w *world) indexes() (indexes [ids]int) {
 		indexes[i] = v.index
 	}
 	return indexes
+}
+
+// leastIndexes returns how many versions each id has in every world.
+func (m *model) leastIndexes() [ids]int {
+	least := m.worlds[0].indexes()
+	for _, w := range m.worlds {
+		for i, index := range w.indexes() {
+			least[i] = min(least[i], index)
+		}
+	}
+	return least
 }
 
 // edit applies an edit of the office's, which sees the record as it is.

@@ -87,6 +87,9 @@ func (p *player) officeEdits(o order) error {
 	}
 	p.note("%v", e)
 	p.count("office " + string(e.op))
+	if p.next >= 0 {
+		p.officeEdited |= one(int(e.id))
+	}
 	p.model.edit(e, identity(maxCalls+1+p.next))
 	return p.upload(o.region, p.officeEdit(e))
 }

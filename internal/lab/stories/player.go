@@ -2,6 +2,7 @@ package stories
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -29,6 +30,8 @@ type player struct {
 	strict    bool // the model makes no allowance for the listed calls that a clone loses
 	unchecked bool // the server has changed since it was read
 	notes     []string
+
+	officeEdited set // the ids, after the opening
 }
 
 // opening comes before every story.
@@ -137,7 +140,8 @@ func (p *player) close() (err error) {
 func (p *player) play(s step, prefix string) error {
 	p.notes = nil
 	err := p.do(s)
-	if err == nil && (p.syncing != nil || !slices.Contains([]string{"sync", "cut", "office", "split", "merge"}, s.verb) && !s.shared()) {
+	// Nothing is read before the first download, which thus changes no record that the app knows.
+	if err == nil && p.next >= 0 && (p.syncing != nil || !slices.Contains([]string{"sync", "cut", "office", "split", "merge"}, s.verb) && !s.shared()) {
 		err = p.check(nil)
 	}
 	if p.next >= 0 || err != nil {
@@ -166,6 +170,14 @@ func (p *player) do(s step) error {
 			return p.sync("", 0)
 		}
 		return p.sync(event(s.words[1]), s.number())
+	case "open":
+		return p.openForm(idOf(s.words[0]), s.words[1])
+	case "list":
+		for _, err := range t.Select(context.Background(), "true") {
+			if err != nil {
+				return err
+			}
+		}
 	case "strict":
 		p.strict = true
 	case "drop":
@@ -180,7 +192,7 @@ func (p *player) do(s step) error {
 		if !slices.Contains(users, s.words[0]) {
 			return fmt.Errorf("the users are %v", users)
 		}
-		t.user = s.words[0]
+		t.user, t.forms = s.words[0], [ids]*form{}
 		t.SetUser(t.user)
 	case "withdraw":
 		return p.withdraw(s.number())

@@ -55,7 +55,9 @@ func (p *player) learnOpenValues(c *call, listed []client.Edit) {
 				e.values[s] = e.stale[s]
 			}
 		}
-		e.seen = records[e.id][e.region]
+		if !e.backdated {
+			e.seen = records[e.id][e.region]
+		}
 		records[e.id][e.region] = e.alone(e.seen)
 	}
 }

@@ -26,6 +26,8 @@ type order struct {
 	require     slot // a field that must keep the value that is shown; place for none
 	mustBeNew   bool
 	overwriting bool
+	fromForm    bool // it is made from its id's open form, and not from a read just before
+	unnamed     bool // it does not name the record that it was made from
 }
 
 var (
@@ -34,6 +36,7 @@ var (
 	verbs = map[string][]int{
 		"sync": {0, 3}, "cut": {0}, "drop": {0}, "needs": {0, 1, 2, 3}, "user": {1}, "withdraw": {1}, "retry": {1}, "dismiss": {1},
 		"reopen": {0}, "kill": {0}, "clone": {0}, "swap": {0}, "split": {1}, "merge": {2}, "trim": {0}, "strict": {0}, "backup": {1}, "restore": {1},
+		"open": {2}, "list": {0}, "quiet": {0},
 	}
 )
 
@@ -80,6 +83,12 @@ func (o order) String() string {
 	if o.overwriting {
 		words = append(words, "overwriting")
 	}
+	if o.fromForm {
+		words = append(words, "form")
+	}
+	if o.unnamed {
+		words = append(words, "unnamed")
+	}
 	return strings.Join(words, " ")
 }
 
@@ -117,6 +126,8 @@ func parseStep(line string) (step, error) {
 		return s, nil
 	case !slices.Contains(verbs[verb], len(words)-1):
 		return step{}, errors.New("there is no such step")
+	case verb == "open" && (idOf(words[1]) < 0 || !slices.Contains(reads, words[2])):
+		return step{}, fmt.Errorf("a form is opened for an id, by one of %v", reads)
 	case verb == "sync" && len(words) > 1 && !slices.Contains(events, event(words[2])):
 		return step{}, fmt.Errorf("a sync can be held at one of %v", events)
 	case len(words) > 1 && slices.Contains([]string{"sync", "withdraw", "retry", "dismiss", "backup", "restore"}, verb):
@@ -146,6 +157,10 @@ func parseOrder(words []string) (o order, err error) {
 		switch {
 		case word == "overwriting":
 			o.overwriting = true
+		case word == "form":
+			o.fromForm = true
+		case word == "unnamed":
+			o.unnamed = true
 		case word == "if:new":
 			o.mustBeNew = true
 		case o.op == "move" && parseRegion(word) != anywhere:

@@ -14,7 +14,7 @@ import (
 var searchedFields = []string{"a", "b", "n"}
 
 // search requires Search to agree with Select, for the values that the tablet shows now and that it showed last time.
-func (t *tablet) search(shown []client.Record) error {
+func (t *tablet) search(reader *client.Client, shown []client.Record) error {
 	having := map[string][]client.Ref{}
 	for _, record := range shown {
 		for _, field := range searchedFields {
@@ -28,7 +28,7 @@ func (t *tablet) search(shown []client.Record) error {
 	}
 	words := slices.Collect(maps.Keys(having))
 	for _, word := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(words, t.words)))) {
-		found, err := t.Search(context.Background(), client.Search{Text: `"` + word + `"`})
+		found, err := reader.Search(context.Background(), client.Search{Text: `"` + word + `"`})
 		if err != nil {
 			return err
 		}

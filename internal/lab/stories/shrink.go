@@ -81,6 +81,8 @@ func (o order) plainer() (all []order) {
 	}
 	without(func(o *order) { o.require, o.mustBeNew = place, false })
 	without(func(o *order) { o.overwriting = false })
+	without(func(o *order) { o.fromForm = false })
+	without(func(o *order) { o.unnamed = false })
 	without(func(o *order) { o.region = anywhere })
 	for s := range o.values.each() {
 		if s == place || o.op != "add" && o.op != "append" {

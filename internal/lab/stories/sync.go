@@ -134,6 +134,7 @@ func (p *player) check(complete *syncing) error {
 			}
 		}
 		m.download(t.store)
+		p.noteDownloads()
 	}
 	if complete != nil {
 		p.complete(complete)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ type tablet struct {
 	unlisted set         // retries that have needed no sending, so that the app has not learned their numbers
 	lastIn   [ids]region // where each id was last shown
 	words    []string    // in the records of the last reading
+
+	forms    [ids]*form
+	changed  set  // the ids whose records a download may have changed
+	narrowed bool // it has not always needed everything, so any record may have come and gone
 
 	restoresHeard int // how many there had been by its last complete sync
 }
@@ -98,22 +103,6 @@ func (p *player) readStatus(t *tablet) error {
 	return nil
 }
 
-// get requires Get to agree with Select.
-func (p *player) get(at ref) error {
-	var got content
-	record, err := p.tablet.Get(context.Background(), p.clientRef(at))
-	if err == nil {
-		got, err = valuesOf(record.Fields, &record.Place)
-	}
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	if want := p.tablet.records[at.id][at.region]; got != want {
-		return failf("get", "Get has %s as %v, and Select has %s", got.show(), at, want.show())
-	}
-	return nil
-}
-
 // announced returns the regions that Watch has named since it was last asked.
 func (p *player) announced(t *tablet) (named set) {
 	for {
@@ -128,11 +117,35 @@ func (p *player) announced(t *tablet) (named set) {
 	}
 }
 
-func (p *player) readRecords(t *tablet) error {
+// onlooker returns what the model reads records through. In a quiet story that is a copy of the store, which then knows of only the app's reads.
+func (p *player) onlooker(t *tablet) (reader *client.Client, done func() error, err error) {
+	if !slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "quiet" }) {
+		return t.Client, func() error { return nil }, nil
+	}
+	dir, err := os.MkdirTemp(p.dir, "onlooker")
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := t.copyTo(filepath.Join(dir, "store"))
+	if err == nil {
+		err = p.open(c)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.Client, func() error { return errors.Join(c.Close(), os.RemoveAll(dir)) }, nil
+}
+
+func (p *player) readRecords(t *tablet) (err error) {
 	records, states, announced := t.records, t.states, p.announced(t)
+	reader, done, err := p.onlooker(t)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, done()) }()
 	t.records, t.states = table{}, [ids][regions]client.State{}
 	var shown []client.Record
-	for record, err := range t.Select(context.Background(), "true") {
+	for record, err := range reader.Select(context.Background(), "true") {
 		if err != nil {
 			return err
 		}
@@ -167,7 +180,7 @@ func (p *player) readRecords(t *tablet) error {
 		}
 	}
 	t.watched = true
-	return t.search(shown)
+	return t.search(reader, shown)
 }
 
 // shownIn returns the region in which an id is shown. Of two it prefers the one that has been edited, as a user would.

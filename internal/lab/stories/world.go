@@ -133,7 +133,7 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 			o.region = at
 		}
 	}
-	if (m.mayHaveLostTrack(s, c) || o.region != from && m.recreates(c, f)) && ch.either() {
+	if (m.mayHaveLostTrack(s, c) || o.region != from && (m.recreates(c, f) || slices.ContainsFunc(c.edits, (*edit).staysPut))) && ch.either() {
 		failures = []string{"moved", "deleted"}
 	}
 	var next [ids]version

@@ -1,0 +1,6 @@
+# The tablet's own edits are no rivals, even once they have been downloaded.
+open x get
+patch x a=v1
+sync
+put x a=v2 form
+delete x
