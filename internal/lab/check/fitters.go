@@ -90,7 +90,7 @@ func (f *fitters) noteUnseen(app *client.Client, user int, id string) (bool, err
 		return false, err
 	}
 	tag := f.nextTag(parcelTag)
-	return true, f.apply(app, tag, client.Put(ref, client.Fields{}), client.Append(ref, client.Fields{trailField: tag})) // such a put merges
+	return true, f.apply(app, tag, client.Put(ref, client.Fields{}).FromVersion(client.NoRecord), client.Append(ref, client.Fields{trailField: tag})) // such a put merges
 }
 
 // shift has one user edit a parcel, the office move it, and the other user edit it there and sync first.
