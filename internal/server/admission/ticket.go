@@ -22,6 +22,7 @@ const (
 
 type device struct {
 	bodies, live, stalled int64
+	liveReplies           int64
 	requests              int
 }
 
@@ -54,13 +55,24 @@ func (c *Control) Admit(name string) (*Ticket, error) {
 		d = &device{}
 		c.devices[name] = d
 	}
-	if d.requests >= min(maxDeviceRequests, int(c.maxBuffers/requestBytes/4)) {
+	if d.requests >= c.deviceRequests() {
 		return nil, overloaded(soonestRetry, deviceIsFull)
 	}
 	d.requests++
 	t := &Ticket{control: c, name: name, device: d}
 	t.addBuffersLocked(requestBytes)
 	return t, nil
+}
+
+func (c *Control) deviceRequests() int {
+	return min(maxDeviceRequests, int(c.maxBuffers/requestBytes/4))
+}
+
+// CrowdsDevice reports whether its device's live replies take more than three quarters of that one's share of requests.
+func (t *Ticket) CrowdsDevice() bool {
+	t.control.mu.Lock()
+	defer t.control.mu.Unlock()
+	return t.device.liveReplies > max(int64(t.control.deviceRequests())*3/4, 1)
 }
 
 // ForPeer starts a request that another node has admitted, and that this one is to plan. The caller must close the ticket.
@@ -225,6 +237,7 @@ func (c *Control) LiveFill() float64 {
 
 func (t *Ticket) setLiveLocked(units int64) {
 	t.control.liveReplies += min(units, 1) - min(t.liveUnits, 1)
+	t.device.liveReplies += min(units, 1) - min(t.liveUnits, 1)
 	t.control.live += units - t.liveUnits
 	t.device.live += units - t.liveUnits
 	t.liveUnits = units

@@ -25,6 +25,8 @@ const (
 // Only a reply's start can tell a device of new CAs and addresses, and one that never reconnected would be shut out by them.
 var errRosterChanged = wire.Refuse(wire.CodeUnavailable, "the cluster's addresses or keys have changed: connect again to learn them")
 
+var errSuperseded = &wire.Refusal{Code: wire.CodeOverloaded, Message: "this device has too many newer live replies on the node", RetryAfterMS: 10_000}
+
 // crowd is a node's live replies, and what serves them.
 type crowd struct {
 	life    context.Context
@@ -69,6 +71,14 @@ func (c *crowd) all() []*liveReply {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.replies))
+}
+
+// endOldest ends a device's oldest live reply. One whose link has dropped stays open until a heartbeat fails, and many would lock it out.
+func (c *crowd) endOldest(device string) {
+	own := slices.DeleteFunc(c.all(), func(l *liveReply) bool { return l.grant.Device != device || l.ctx.Err() != nil })
+	if len(own) > 1 {
+		slices.MinFunc(own, func(a, b *liveReply) int { return a.began.Compare(b.began) }).end(errSuperseded)
+	}
 }
 
 // Run serves the live replies until ctx ends, and then closes them.

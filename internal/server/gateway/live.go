@@ -26,6 +26,7 @@ type liveReply struct {
 	ctx           context.Context
 	end           context.CancelCauseFunc
 	unwatch       func()
+	began         time.Time
 	socket        *socket
 	out           hijacked
 	subscriptions []*subscription // by the table's number, with nil for one that is free; writing guards it
@@ -57,6 +58,8 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 	if err := s.ticket.GoLiveKeeping(l.keptBytes()); err != nil {
 		return err
 	}
+	crowded := s.ticket.CrowdsDevice()
+	l.began = clock.Now()
 	s.note(synclog.Live)
 	s.reply.close()
 	if err := ctx.Err(); err != nil { // the reply may have set deadlines
@@ -83,6 +86,9 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 	l.checkRoster(rosterOf(s.cluster))
 	l.endRound(wanted)
 	l.doneWriting()
+	if crowded {
+		s.crowd.endOldest(s.grant.Device)
+	}
 	return nil
 }
 

@@ -134,6 +134,23 @@ func TestLiveRepliesOutlastChangesOfLeadersAndMembers(t *testing.T) {
 	}
 }
 
+func TestLiveRepliesOnDeadLinksDoNotLockTheirDeviceOut(t *testing.T) {
+	t.Parallel()
+	n := startNode(t)
+	var readers []*reader
+	for i := range 200 { // none of them is closed, as after a change of network
+		r, err := n.follow(n.dial(0), auth.Claims{Device: "ana"}, rareHeartbeats, poles...)
+		if err != nil {
+			t.Fatalf("reply %d: %v", i, err)
+		}
+		readers = append(readers, r)
+	}
+	if err := readers[0].round(); wire.RefusalFor(err).Code != wire.CodeOverloaded {
+		t.Errorf("the oldest got %v", err)
+	}
+	n.allReach(readers[len(readers)-8:], n.write(poles[len(poles)-1], "1", random(10)))
+}
+
 func TestALiveReplyIsToldWhenItsNodeIsCutOff(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
