@@ -64,6 +64,9 @@ Types that use the customer's functions or types, or whose replica identity has 
 
 The stream knows columns by name. So under `REPLICA IDENTITY FULL`, a key that exchanged its name with another column had that column's values taken for keys. **Wrong guess:** that it was enough to put those names in the fingerprint. The random migrations exchanged them back before the next look, and left drift in two of four seeds. So the fingerprint has the `xmin` of those columns.
 
+The check that an expression is immutable now runs for every plan, and not only in `init`. It adds a generated column to an empty table.
+**Wrong guess:** that the index which `init` had built would do. From version 17, an index is built without the `search_path`, so a function that calls another by its bare name was refused. Only a run on 18 showed that.
+
 A statement that a migration has broken can fail with a code that means bad data, as a renamed label in a filter does. Every changed row was then a bad row, and left the tablets. The statement is now tried with no rows before any row is blamed.
 
 ## The lag
@@ -80,6 +83,20 @@ A record has one place in a region, and its id is its row's key.
 | A copy at each crew's place | Each needs another id, which breaks `order.customer_id`, requests and marks |
 | Move a crowded row to a common place by itself | It would leave both crews, whose needs name their own places |
 | **A `place` for the related section** | Chosen. The district's crews all get those customers, which their tokens could read anyway |
+
+## What it costs
+
+The benchmarks of [the first design](postgres-rows.md#speed), before and after, alternately. Everything shared three cores, on a machine whose load was 20 to 55.
+
+| Measure | Before | After |
+|---|---|---|
+| First copy, rows a second | 42,300, 44,900, 36,400 | 42,800, 37,700, 42,300 |
+| One large transaction, rows a second | 54,400, 47,000, 57,500 | 47,500, 42,200, 50,600 |
+| Commit to a live tablet, p50 in ms | 109, 109, 115 | 107, 111, 108 |
+| The same, p99 | 184, 151, 161 | 148, 562, 148 |
+
+The large transaction was 10 to 13% slower in each pair. The cause was not found: the nodes, which were the same program, also took more time for a row in those runs.
+The look at the catalog, once a second, then took 7 ms for each table in a database of 2,000 tables. With a generic plan it takes 4.5 ms. The benchmarks were not run again after that.
 
 ## Open
 

@@ -96,7 +96,10 @@ FROM root JOIN pg_class c USING (oid)`
 // loadTable reads a table from the catalog, and binds those of these names that are, or were, its columns. It fails only if the connection does.
 func loadTable(ctx context.Context, conn *pgx.Conn, name string, names []string, was Binding) (*table, error) {
 	t := new(table)
-	err := conn.QueryRow(ctx, tableQuery, name, was.OID, Publication, names, slices.Collect(maps.Values(was.Columns))).Scan(t)
+	var batch pgx.Batch
+	batch.Queue("SELECT set_config('plan_cache_mode', 'force_generic_plan', true)") // it is asked every second, and takes far longer to plan than to run
+	batch.Queue(tableQuery, name, was.OID, Publication, names, slices.Collect(maps.Values(was.Columns))).QueryRow(func(row pgx.Row) error { return row.Scan(t) })
+	err := conn.SendBatch(ctx, &batch).Close()
 	t.mapped, t.binding, t.bound = name, Binding{OID: was.OID, Columns: was.Columns}, map[string]column{}
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
