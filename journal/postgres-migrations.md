@@ -37,6 +37,8 @@ Each decider checks its own session, so more of them need nothing shared.
 
 Those are a few round trips each, on PostgreSQL 15 and a busy machine, before the change to rows' versions. The whole fingerprint was first taken before each run, which these figures ruled out. It is still taken after any table's `ANALYZE`.
 
+`BenchmarkRequests` with one node, 20,000 rows and three cores of a busy machine, run alternately: 0.6.0 applied 1,280, 1,115 and 1,132 requests a second, and this design 1,126, 1,107 and 1,074.
+
 ## Which errors wait
 
 Every lasting error was a refusal, a bug in the function too. Now an error that comes of the schema waits: the classes 42, 3F and 0A, and 55000.

@@ -177,7 +177,7 @@ func TestAConditionOnALockedTableHoldsUpOnlyItsOwnTablet(t *testing.T) {
 	must(t, err)
 	must(t, ana.Apply(client.Patch(client.Ref{Region: "north", Type: "step", ID: "1"}, client.Fields{"note": "t"}).If(client.Fields{"note": "s"})))
 	s.held(ana)
-	s.awaitSQL("SELECT count(*) = 1 FROM grouplog.waiting")
+	s.awaitSQL("SELECT count(*) = 1 AND bool_and(cause LIKE '%locked%') FROM grouplog.waiting")
 	s.addHours(s.crewMember("ben", "north"), 1, 1)
 	s.awaitSQL("SELECT sum(hours) = 1 FROM work_order")
 	disconnect(maintenance)

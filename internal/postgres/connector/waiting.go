@@ -129,9 +129,9 @@ func (d *decider) retry(ctx context.Context, sender string) error {
 
 // callAlone refuses a request that takes too long, or has a condition on what is hidden.
 func (d *decider) callAlone(ctx context.Context, s submission, flush bool) (decided bool, err error) {
-	if allowed, err := d.mayRequire(ctx, s); contended(codeOf(err)) || d.lookout.IsClosed() && err != nil {
+	if allowed, err := d.mayRequire(ctx, s); err != nil && d.lookout.IsClosed() {
 		return false, err
-	} else if err != nil { // its row cannot be read as published
+	} else if err != nil { // its type waits, and the status is to say so
 		return d.callOnce(ctx, s, attempt{flush: flush, fault: err.Error()})
 	} else if !allowed {
 		s.Code, s.Message = request.CodeForbidden, "A condition may name only the fields that its record has in that region now."
