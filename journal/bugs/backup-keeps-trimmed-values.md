@@ -10,4 +10,4 @@
 
 **Cost.** A leader that has no room to carry out a trim holds up backups by hand.
 
-**Tests.** `TestAReplicaIsOverdueFromATrimsReportUntilItHasTrimmed`.
+**Tests.** `TestAReplicaIsOverdueFromATrimsReportUntilItHasTrimmed`. That passed when neither kind of backup asked, so 0.7.0 adds `TestNoBackupHoldsWhatATrimHasRemovedFromTheOtherNodes`, which then fails for each.
