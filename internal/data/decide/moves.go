@@ -73,9 +73,12 @@ func (u *Upload) IsMove() bool {
 // MoveTarget returns the region that an upload which IsMove names.
 func (u *Upload) MoveTarget() string { return u.edits[0].MovedTo }
 
-// MovedRecord returns the record that an upload which IsMove names.
-func (u *Upload) MovedRecord() (_ record.Table, id string) {
-	return record.Table{Region: u.Upload.Region, Type: u.edits[0].Type}, u.edits[0].Id
+// MovedRecord returns the record that the upload would move, unless it is no move or has failed its checks.
+func (u *Upload) MovedRecord() (_ record.Table, id string, moves bool) {
+	if !u.IsMove() || u.rejections[0] != nil {
+		return record.Table{}, "", false
+	}
+	return record.Table{Region: u.Upload.Region, Type: u.edits[0].Type}, u.edits[0].Id, true
 }
 
 // OwnsMove reports whether the move that the upload awaits is its own, so that its end gives the upload's receipt.

@@ -30,13 +30,14 @@ func newCarriedRecords(memory int64) carriedRecords {
 // admit keeps a move of a large record from beginning until there is room to carry it. A move that has begun must end, even in
 // the disk's reserve, so only a few may have begun when the disk gets there. Any other upload passes at once.
 func (c carriedRecords) admit(ctx context.Context, source *Local, u *decide.Upload) (ended func(), _ error) {
-	if !u.IsMove() {
+	table, id, moves := u.MovedRecord()
+	if !moves {
 		return func() {}, nil
 	}
 	if err := c.reading.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	found, _, err := source.Get(u.MovedRecord())
+	found, _, err := source.Get(table, id)
 	size := min(int64(len(found.Body)), c.size)
 	c.reading.Release(1)
 	if err != nil || size <= smallRecord {
