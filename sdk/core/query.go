@@ -27,7 +27,7 @@ type queryRequest struct {
 
 // ofRecords takes the SQL as a condition. Client.Select does the same, but its iterator could not be continued from another thread.
 func (q queryRequest) ofRecords() queryRequest {
-	q.SQL, q.records = "SELECT region, type, id, place, state, fields FROM records WHERE "+q.SQL, true
+	q.SQL, q.records = "SELECT region, type, id, place, state, fields, version(key, fields) FROM records WHERE "+q.SQL, true
 	return q
 }
 
@@ -115,7 +115,7 @@ func (c *cursor) page(size int) Reply {
 func (c *cursor) appendRow(out []byte) ([]byte, error) {
 	if c.records {
 		var r client.Record
-		err := c.Scan(&r.Region, &r.Type, &r.ID, &r.Place, (*string)(&r.State), &r.Fields)
+		err := c.Scan(&r.Region, &r.Type, &r.ID, &r.Place, (*string)(&r.State), &r.Fields, (*string)(&r.Version))
 		return appendRecord(out, r), err
 	}
 	values := make([]any, len(c.columns))
@@ -139,6 +139,7 @@ func appendRecord(out []byte, r client.Record) []byte {
 	out = appendText(append(out, `,"id":`...), r.ID)
 	out = appendText(append(out, `,"place":`...), r.Place)
 	out = appendText(append(out, `,"state":`...), string(r.State))
+	out = appendText(append(out, `,"version":`...), string(r.Version))
 	return append(fieldsJSON(r.Fields).appendTo(append(out, `,"fields":`...)), '}')
 }
 

@@ -18,23 +18,24 @@ var fileStates = map[client.FileState]string{
 type editJSON struct {
 	Op client.Op `json:"op"`
 	client.Ref
-	Fields    fieldsJSON `json:"fields,omitzero"`
-	Place     *string    `json:"place,omitzero"`
-	To        string     `json:"to,omitzero"`
-	Require   fieldsJSON `json:"require,omitzero"`
-	IfNew     bool       `json:"ifNew,omitzero"`
-	Overwrite bool       `json:"overwrite,omitzero"`
+	Fields    fieldsJSON     `json:"fields,omitzero"`
+	Place     *string        `json:"place,omitzero"`
+	To        string         `json:"to,omitzero"`
+	Require   fieldsJSON     `json:"require,omitzero"`
+	IfNew     bool           `json:"ifNew,omitzero"`
+	Overwrite bool           `json:"overwrite,omitzero"`
+	From      client.Version `json:"from,omitzero"`
 }
 
 func (e editJSON) edit() client.Edit {
 	return client.Edit{
 		Op: e.Op, Ref: e.Ref, Fields: client.Fields(e.Fields), Place: e.Place, To: e.To,
-		Require: client.Fields(e.Require), MustBeNew: e.IfNew, Overwrite: e.Overwrite,
+		Require: client.Fields(e.Require), MustBeNew: e.IfNew, Overwrite: e.Overwrite, Version: e.From,
 	}
 }
 
 func editOf(e client.Edit) editJSON {
-	return editJSON{e.Op, e.Ref, fieldsJSON(e.Fields), e.Place, e.To, fieldsJSON(e.Require), e.MustBeNew, e.Overwrite}
+	return editJSON{e.Op, e.Ref, fieldsJSON(e.Fields), e.Place, e.To, fieldsJSON(e.Require), e.MustBeNew, e.Overwrite, e.Version}
 }
 
 type problemJSON struct {

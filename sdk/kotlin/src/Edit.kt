@@ -11,12 +11,20 @@ public data class Edit(
     val require: Fields? = null,
     val mustBeNew: Boolean = false,
     val overwrite: Boolean = false,
+    /** The version of the record that it was made from. */
+    val version: String? = null,
 ) {
     /** [UNKNOWN] if the store has lost the edit's content, as a problem's may have. Such an edit cannot be applied. */
     public enum class Op { PUT, PATCH, ADD, APPEND, DELETE, MOVE, UNKNOWN }
 
     /** Also sets the record's place. */
     public fun at(place: String): Edit = copy(place = place)
+
+    /** Names the record that the edit was made from, or null if there was none. It then merges with all that has been downloaded since. */
+    public fun from(record: LocalRecord?): Edit = fromVersion(record?.version ?: NO_RECORD)
+
+    /** [from] for an app that has kept only the record's version. */
+    public fun fromVersion(version: String): Edit = copy(version = version)
 
     /** Applies only while the record holds these values. */
     public fun onlyIf(require: Fields): Edit = copy(require = require)
@@ -28,6 +36,9 @@ public data class Edit(
     public fun overwriting(): Edit = copy(overwrite = true)
 
     public companion object {
+        /** The version of a record that was not found. */
+        public const val NO_RECORD: String = "none"
+
         /** Creates a record, or gives it exactly these fields. Others' changes merge as with a patch of what it changes. */
         public fun put(ref: Ref, fields: Fields): Edit = Edit(Op.PUT, ref, fields)
 

@@ -58,6 +58,7 @@ internal fun Edit.encode() = buildMap {
     require?.let { put("require", encodeFields(it)) }
     place?.let { put("place", it) }
     to?.let { put("to", it) }
+    version?.let { put("from", it) }
     if (mustBeNew) put("ifNew", true)
     if (overwrite) put("overwrite", true)
 }
@@ -88,7 +89,9 @@ internal fun Search.encode() = mapOf(
 
 internal fun foundOf(json: Any?) = with(json.members()) { Found(recordOf(get("record")), (get("distance") as Number).toDouble()) }
 
-internal fun recordOf(json: Any?) = with(json.members()) { LocalRecord(ref(), text("place"), enum("state"), fieldsOf(get("fields"))) }
+internal fun recordOf(json: Any?) = with(json.members()) {
+    LocalRecord(ref(), text("place"), enum("state"), fieldsOf(get("fields")), text("version"))
+}
 
 internal fun rowOf(json: Any?): Row = json.members().mapValues { (_, cell) ->
     when (cell) {

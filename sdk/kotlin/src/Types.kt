@@ -23,8 +23,8 @@ public data class Ref(val region: String, val type: String, val id: String)
 /** A table, whole or limited to the places [under] a prefix, or [from] one [to] another. */
 public data class Need(val region: String, val type: String, val under: String? = null, val from: String? = null, val to: String? = null)
 
-/** A record as the app sees it, with pending edits applied. */
-public data class LocalRecord(val ref: Ref, val place: String, val state: State, val fields: Fields) {
+/** A record as the app sees it, with pending edits applied. Its [version] is for [Edit.fromVersion]. */
+public data class LocalRecord(val ref: Ref, val place: String, val state: State, val fields: Fields, val version: String = "") {
     public enum class State { SYNCED, PENDING, SAVED, PROBLEM }
 }
 

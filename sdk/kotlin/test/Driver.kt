@@ -64,6 +64,7 @@ private fun edit(data: Fields): Edit {
     }
     if ("place" in data) edit = edit.at(data.text("place"))
     if ("require" in data) edit = edit.onlyIf(fields(data["require"]))
+    if ("from" in data) edit = if (data["from"] == null) edit.from(null) else edit.fromVersion(data.text("from"))
     if ("ifNew" in data) edit = edit.ifNew()
     return if ("overwrite" in data) edit.overwriting() else edit
 }

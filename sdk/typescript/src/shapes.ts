@@ -59,7 +59,12 @@ export function encodeEdit(edit: Edit): unknown {
     ...edit,
     fields: edit.fields && encodeFields(edit.fields),
     require: "require" in edit ? encodeFields(edit.require ?? {}) : undefined,
+    from: "from" in edit ? encodeVersion(edit.from) : undefined,
   };
+}
+
+function encodeVersion(from: Edit["from"]): string {
+  return typeof from === "string" ? from : (from?.version ?? "none");
 }
 
 function decodeEdit(edit: Edit): Edit {

@@ -32,6 +32,8 @@ export interface LocalRecord extends Ref {
   readonly place: string;
   readonly state: "synced" | "pending" | "saved" | "problem";
   readonly fields: Fields;
+  /** What the record was at this read, without its values. Every read gives it. Keep it with a draft, for an edit's `from`. */
+  readonly version?: string;
 }
 
 export type SqlValue = null | boolean | string | number | bigint | Uint8Array;
@@ -73,6 +75,11 @@ export interface Found {
 }
 
 export interface EditOptions {
+  /**
+   * The record that the edit was made from, or its version. `null`, or the `undefined` of a `get`, says that there was none.
+   * The edit then merges with all that has been downloaded since. Without it, a download can cause needless conflicts.
+   */
+  readonly from?: Pick<LocalRecord, "version"> | string | null | undefined;
   /** Also sets the record's place. */
   readonly place?: string;
   /** Applies the edit only while the record holds these values. */

@@ -15,6 +15,11 @@ public struct Edit: Hashable, Sendable {
   public var require: Fields?
   public var mustBeNew = false
   public var overwrite = false
+  /// The version of the record that it was made from.
+  public var version: String?
+
+  /// The version of a record that was not found.
+  public static let noRecord = "none"
 
   /// Creates a record, or gives it exactly these fields. Others' changes merge as with a patch of what it changes.
   public static func put(_ ref: Ref, _ fields: Fields) -> Edit { Edit(op: .put, ref: ref, fields: fields) }
@@ -36,6 +41,12 @@ public struct Edit: Hashable, Sendable {
 
   /// Also sets the record's place.
   public func at(_ place: String) -> Edit { setting(\.place, place) }
+
+  /// Names the record that the edit was made from, or nil if there was none. It then merges with all that has been downloaded since.
+  public func from(_ record: LocalRecord?) -> Edit { from(version: record?.version ?? Edit.noRecord) }
+
+  /// The same, for an app that has kept only the record's version.
+  public func from(version: String) -> Edit { setting(\.version, version) }
 
   /// Applies only while the record holds these values.
   public func onlyIf(_ require: Fields) -> Edit { setting(\.require, require) }

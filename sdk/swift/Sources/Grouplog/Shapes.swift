@@ -49,7 +49,7 @@ extension Value {
 // Queries' results are read straight from the reply, since a dictionary for each record would double their cost.
 extension JSONReader {
   mutating func record() throws -> LocalRecord {
-    var (ref, place, state, fields) = (Ref(region: "", type: "", id: ""), "", "", Fields())
+    var (ref, place, state, fields, version) = (Ref(region: "", type: "", id: ""), "", "", Fields(), "")
     try members { reader, name in
       switch name {
       case "region": ref.region = try reader.text()
@@ -58,10 +58,11 @@ extension JSONReader {
       case "place": place = try reader.text()
       case "state": state = try reader.text()
       case "fields": fields = try reader.value().fields!
+      case "version": version = try reader.text()
       default: _ = try reader.value()
       }
     }
-    return LocalRecord(ref: ref, place: place, state: .init(rawValue: state)!, fields: fields)
+    return LocalRecord(ref: ref, place: place, state: .init(rawValue: state)!, fields: fields, version: version)
   }
 
   mutating func records() throws -> [LocalRecord] { try list { try $0.record() } }
@@ -127,6 +128,7 @@ extension Edit {
       "op": .string(op.rawValue), "region": .string(ref.region), "type": .string(ref.type), "id": .string(ref.id),
       "fields": fields.map(Value.fields), "place": place.map(Value.string), "to": to.map(Value.string),
       "require": require.map(Value.fields), "ifNew": mustBeNew ? true : nil, "overwrite": overwrite ? true : nil,
+      "from": version.map(Value.string),
     ])
   }
 }

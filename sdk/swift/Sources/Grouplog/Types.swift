@@ -43,6 +43,8 @@ public struct LocalRecord: Hashable, Identifiable, Sendable {
   public let place: String
   public let state: State
   public let fields: Fields
+  /// What the record was at this read, without its values. Keep it with a draft, for `Edit.from(version:)`.
+  public let version: String
 
   public var id: Ref { ref }
 }

@@ -54,6 +54,7 @@ func edit(_ data: Value) -> Edit {
     }
   if let place = data["place"].string { edit = edit.at(place) }
   if let require = data["require"].object { edit = edit.onlyIf(require.mapValues(value)) }
+  if let from = data.object?["from"] { edit = from.string.map { edit.from(version: $0) } ?? edit.from(nil) }
   if data["ifNew"] == true { edit = edit.ifNew() }
   return data["overwrite"] == true ? edit.overwriting() : edit
 }
