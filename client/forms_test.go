@@ -217,6 +217,19 @@ func TestASavedFormDoesNotBringBackARecordThatHasGone(t *testing.T) {
 		must(t, a.Resolve(problems[0].ID, problems[0].Edit))
 		a.sync().want(seventeen, `problem  {"note":"on my way","status":"open"}`)
 	})
+	t.Run("with a condition that no record meets too", func(t *testing.T) {
+		site, a := withOrder(t)
+		form := a.open(seventeen)
+		officeDeletes(site)
+		a.sync().apply(saved(form, onMyWay).If(client.Fields{"crew": client.Absent}).From(form)).sync().want(seventeen, "none")
+	})
+	t.Run("behind a withdrawn put", func(t *testing.T) {
+		site, a := withOrder(t)
+		form := a.open(seventeen)
+		officeDeletes(site)
+		a.sync().apply(saved(form, nil).Overwriting()).withdrawFirst()
+		a.apply(saved(form, onMyWay).From(form)).sync().want(seventeen, "none")
+	})
 	t.Run("back", func(t *testing.T) {
 		site, a := withOrder(t)
 		a.open(seventeen)

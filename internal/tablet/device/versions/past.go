@@ -172,7 +172,7 @@ func printOfField(f *pb.Field) uint64 {
 
 // Undone returns the past after one of the store's own edits has failed or was withdrawn. Reads have shown its values meanwhile.
 func (p Past) Undone(created bool) Past {
-	if created {
+	if created && p.lastOfExistence().kind != replaced { // or else it is another writer who has removed the record
 		p = p.with(event{kind: removed, field: every})
 	}
 	return p.with(event{kind: undone, field: every})

@@ -71,7 +71,7 @@ func (a Author) Review(e *pb.Edit, now Shown) Verdict {
 	switch {
 	case a.From == nil && (a.Read.First == 0 || a.Past.Latest() <= a.Read.First):
 	case whole && (e.SeenHash == nil || e.RequireHash != nil): // it overwrites on purpose, or demands a new record
-	case !exists && e.Op == pb.Edit_PUT && len(e.Require) == 0:
+	case !exists && e.Op == pb.Edit_PUT && !slices.ContainsFunc(e.Require, func(f *pb.Field) bool { return f.Kind != pb.Field_ABSENT }):
 		r.putOfNone()
 	case !exists:
 	case whole && r.sawNone():
