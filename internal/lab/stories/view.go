@@ -57,7 +57,8 @@ func (m *model) allShowings(w *world, v *view, i id) []showing {
 	}
 	all, moved := gather(v), *v
 	for _, s := range all {
-		if s.content.exists() && s.content == v.records[i][s.region] && v.shows(i, s.region) {
+		// A row that the calls have deleted has them too.
+		if (s.content.exists() || s.base.content.exists()) && s.content == v.records[i][s.region] && v.shows(i, s.region) {
 			moved.laidIn[s.region] |= m.movedWith(w, s, i)
 		}
 	}

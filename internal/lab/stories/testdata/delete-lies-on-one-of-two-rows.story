@@ -6,5 +6,5 @@ sync
 kill
 sync until receipt 2
 delete y
-office move y A # trigger
+office move y A
 sync until group 1
