@@ -154,7 +154,7 @@ func (p *player) check(complete *syncing) error {
 			return err
 		}
 	}
-	if err := p.judgeAppends(); err != nil {
+	if err := p.judgeAppends(due); err != nil {
 		return err
 	}
 	return m.keep(func(w *world) *Failure { return m.judgeView(w, &t.view) })
