@@ -24,6 +24,9 @@ type model struct {
 	outcomes     map[outcome]*outcome
 	expectations map[expectationKey]expectation
 	sums         map[sumKey]certainty
+	ghosts       map[ghostKey][]showing
+
+	overrun bool // it has left out some of what the manual allows, so an objection proves nothing
 }
 
 // Failure is a difference between the system and the manual.
@@ -41,7 +44,7 @@ func failf(kind, format string, args ...any) *Failure {
 func newModel() *model {
 	m := &model{
 		servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{},
-		expectations: map[expectationKey]expectation{}, sums: map[sumKey]certainty{},
+		expectations: map[expectationKey]expectation{}, sums: map[sumKey]certainty{}, ghosts: map[ghostKey][]showing{},
 	}
 	var w world
 	for i := range ids {
@@ -52,6 +55,12 @@ func newModel() *model {
 	}
 	m.worlds = []world{w}
 	return m
+}
+
+// forget drops what has been worked out from facts that have changed.
+func (m *model) forget() {
+	clear(m.expectations)
+	clear(m.ghosts)
 }
 
 // touching returns those of some calls that touch an id.
@@ -97,6 +106,9 @@ func (m *model) keep(judge func(*world) *Failure) error {
 	if len(kept) > 0 {
 		m.worlds = distinct(kept)
 		return nil
+	}
+	if m.overrun {
+		return failf("model", "a moved record may have been last known in more than %d ways", maxGhosts)
 	}
 	return either(objections)
 }
@@ -319,7 +331,7 @@ func (m *model) backUp(name int) {
 
 func (m *model) restore(name int) {
 	m.restored, m.hasRestored = one(len(m.calls))-1, true
-	clear(m.expectations)
+	m.forget()
 	m.change(func(w *world) {
 		w.outcomes = w.backups[name].outcomes
 		for i, v := range w.backups[name].now {

@@ -238,7 +238,7 @@ func (p *player) readProblems(t *tablet) error {
 			}
 		}
 		if next.applies() {
-			clear(p.model.expectations)
+			p.model.forget()
 			p.note("call %d meets %s %v {%v}", n+1, found.Code, e.ref, lost)
 			continue
 		}

@@ -418,7 +418,26 @@ func (m *model) bases(v *view, at ref) (bases []base) {
 }
 
 // lastKnown returns what a store may last have known of the record of a move: any version since the one that its author saw.
-func (m *model) lastKnown(w *world, v *view, e *edit, f fates) (all []showing) {
+// It is asked once for each of its own answers, so it keeps them.
+func (m *model) lastKnown(w *world, v *view, e *edit, f fates) []showing {
+	key := ghostKey{e, w.now[e.id], v.live(), f}
+	if m.ghosts[key] == nil {
+		m.ghosts[key] = m.findLastKnown(w, v, e, f)
+	}
+	return m.ghosts[key]
+}
+
+type ghostKey struct {
+	move *edit
+	now  *version
+	live set
+	fates
+}
+
+// maxGhosts turns a story that would take the model hours into a failure.
+const maxGhosts = 5_000
+
+func (m *model) findLastKnown(w *world, v *view, e *edit, f fates) (all []showing) {
 	for _, b := range e.bases {
 		for _, seen := range append([]content{e.seen}, m.expects(e, f).records...) {
 			all = append(all, showing{base: b, content: seen})
@@ -438,6 +457,10 @@ func (m *model) lastKnown(w *world, v *view, e *edit, f fates) (all []showing) {
 					}
 					return s
 				})
+				if len(all)+len(ways) > maxGhosts {
+					m.overrun = true
+					return distinct(all)
+				}
 			}
 			all = append(all, ways...)
 		}
