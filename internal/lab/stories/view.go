@@ -290,10 +290,10 @@ func (m *model) judgeView(w *world, v *view) *Failure {
 				return f
 			}
 		}
-		var sources [regions][]region // of what is shown in each region
+		var sources [regions][]showing // of what is shown in each region
 		for _, s := range all {
 			if s.content.exists() && s.content == v.records[i][s.region] {
-				sources[s.region] = addNew(sources[s.region], s.from)
+				sources[s.region] = append(sources[s.region], s)
 			}
 		}
 		for r := range region(regions) {
@@ -312,13 +312,16 @@ func (m *model) judgeView(w *world, v *view) *Failure {
 	return nil
 }
 
-// fits reports whether a showing agrees with the reads. Of two records that come to one name, either may be shown.
-func (v *view) fits(i id, s showing, sources []region) bool {
+// fits reports whether a showing agrees with the reads. "A pending move shows its record in the target", and so hides another there.
+// It leaves the target's own row in view only if that is the same record.
+func (v *view) fits(i id, s showing, rivals []showing) bool {
 	shown := v.records[i][s.region]
 	if shown == s.content || !shown.exists() && !v.needs.cover(s.region, s.content) {
 		return true
 	}
-	return slices.ContainsFunc(sources, func(from region) bool { return from != s.from })
+	return slices.ContainsFunc(rivals, func(o showing) bool {
+		return o.from != s.from && (o.from != o.region || o.who == s.who || !s.content.exists())
+	})
 }
 
 // judgeRecord checks a record that is shown, and its state.
@@ -452,7 +455,7 @@ func (m *model) findLastKnown(w *world, v *view, e *edit, f fates) (all []showin
 			ways := []showing{{base: base{content: cell.content, who: cell.identity, holds: past.holds}, content: cell.content}}
 			for n := range m.touching(e.call.after&^past.holds, e.id).each() {
 				ways = spread(ways, func(s showing, ch *choices) showing {
-					if ch.allowed(true, !v.live().has(n)) {
+					if ch.allowed(!v.dropped().has(n), !v.live().has(n)) {
 						s.content, s.laid = m.lay(m.calls[n].edits, e.id, s.content, f, ch), s.laid|one(n)
 					}
 					return s
