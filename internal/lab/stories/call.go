@@ -47,9 +47,10 @@ type edit struct {
 	seen  content
 	bases []base // the ways in which the tablet may have come to show that
 
-	form      *form // that it was made from, if that was not read just before
-	backdated bool  // its record has come or gone since, so seen and bases are the form's
-	unseen    set   // the slots of seen that a download has changed behind the form
+	form      *form   // that it was made from, if that was not read just before
+	backdated bool    // its record has come or gone since, so seen and bases are the form's
+	arrived   content // if it has come, the record. A put may be listed with its other fields
+	unseen    set     // the slots of seen that a download has changed behind the form
 	unnamed   bool
 	calm      bool // no download or change of needs can have changed its record
 }

@@ -23,7 +23,7 @@ type form struct {
 	since [ids]int // as for a call
 
 	known  []content // once it is saved: what it showed, with or without the store's edits since
-	shaken bool      // likewise: it showed an edit that has failed since, so that known lacks what lay beneath
+	shaken bool      // likewise: an edit that it showed, or one since, has failed, so that known may lack a value
 }
 
 // reads are the ways in which an app can fill a form.
@@ -141,11 +141,15 @@ func (p *player) fromForm(o order) *edit {
 			if own.op == client.OpMove || own.op == client.OpDelete || own.creates() || own.region != f.region || !f.seen.exists() {
 				return nil
 			}
+			if !t.live().has(n) {
+				f.shaken = true
+				continue
+			}
 			f.known = spread(f.known, func(record content, ch *choices) content { return own.changes(record, ch.either()) })
 		}
 	}
 	lost := t.knownFates()
-	f.shaken = slices.ContainsFunc(f.bases, func(b base) bool { return m.touching((b.laid|b.holds)&(lost.failed|lost.unsure), o.id) != 0 })
+	f.shaken = f.shaken || slices.ContainsFunc(f.bases, func(b base) bool { return m.touching((b.laid|b.holds)&(lost.failed|lost.unsure), o.id) != 0 })
 	p.count("forms saved")
 	if t.records[o.id][f.region] != f.seen {
 		p.count("forms saved that were outdated")
@@ -188,7 +192,7 @@ func (e *edit) catchUp(whole places) (refusals []string) {
 		return refusals
 	}
 	if now.exists() != f.seen.exists() && !(now.exists() && e.unnamed) {
-		e.seen, e.bases, e.backdated = f.seen, f.bases, true
+		e.seen, e.bases, e.backdated, e.arrived = f.seen, f.bases, true, now
 		if e.op == client.OpPut && e.overwriting { // it goes by nothing that was read, so the app has to say where
 			e.values[place] = cmp.Or(e.values[place], f.seen[place])
 		}
@@ -250,6 +254,9 @@ func (p *player) judgeLeftOut(e *edit) error {
 	}
 	return err
 }
+
+// leavesAsRead reports whether an edit gives a field the value that its form showed.
+func (e *edit) leavesAsRead(s slot) bool { return e.form != nil && e.form.seen[s] == e.values[s] }
 
 // mayReplace reports whether an edit may replace a value with no conflict, as far as its form goes.
 func (e *edit) mayReplace(s slot, value string) bool {

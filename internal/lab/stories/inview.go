@@ -26,7 +26,7 @@ func (p *player) judgeAppends(due set) error {
 				continue
 			}
 			has := func(c content) bool { return slices.Contains(strings.Split(c[list], ","), e.values[list]) }
-			if ((t.unsaved&due).has(n) || t.shownIn(e.id) != anywhere) && !slices.ContainsFunc(t.records[e.id][:], has) {
+			if ((t.unsaved & due).has(n) || t.shownIn(e.id) != anywhere) && !slices.ContainsFunc(t.records[e.id][:], has) {
 				return failf("view-append", "%v is shown on no row", e.call)
 			}
 		}

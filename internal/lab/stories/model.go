@@ -267,7 +267,9 @@ func (m *model) surelyGuards(s *server, guard, later *edit) bool {
 	}
 	// In different regions, both authors must have seen the record.
 	blind := func(b base) bool { return !b.content.exists() }
-	same := func(a base) bool { return slices.ContainsFunc(later.bases, func(b base) bool { return a.who == b.who }) }
+	same := func(a base) bool {
+		return slices.ContainsFunc(later.bases, func(b base) bool { return a.who == b.who })
+	}
 	return !slices.ContainsFunc(guard.bases, blind) && !slices.ContainsFunc(later.bases, blind) && slices.ContainsFunc(guard.bases, same)
 }
 

@@ -171,6 +171,11 @@ func (e *edit) holds(returned *edit, lost set, offeredAgain bool) bool {
 	for s := range lost.each() {
 		got[s] = cmp.Or(got[s], e.values[s])
 	}
+	for s, value := range e.arrived.each() {
+		if s != place && e.values[s] == "" && got[s] == value {
+			got[s] = ""
+		}
+	}
 	// Of a saved put, the store keeps for a restore only what it has changed.
 	if e.op == client.OpPut && returned.op == client.OpPatch && offeredAgain {
 		for s, value := range got.each() {

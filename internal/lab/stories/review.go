@@ -91,7 +91,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 	// A put may go as a patch of what it changes, and values that have lost are not offered again.
 	mayLack := func(e *edit, s slot) bool {
 		return slices.ContainsFunc(p.tablets, func(t *tablet) bool { return t.lost(e).has(int(s)) }) ||
-			e.op == client.OpPut && (e.values[s] == e.seen[s] || p.model.expects(e, f).mayHave(s, e.values[s]))
+			e.op == client.OpPut && (e.values[s] == e.seen[s] || e.leavesAsRead(s) || p.model.expects(e, f).mayHave(s, e.values[s]))
 	}
 	for _, c := range p.model.calls {
 		listings := 0
