@@ -139,6 +139,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | Entry | Question |
 |---|---|
 | [The checker](checker.md) | How are the promises checked, and what has that found? |
+| [Stories with forms](stories-with-forms.md) | Why did the stories miss that a saved form destroyed work, and what do they demand now? |
 | [An independent check of 0.5.0](independent-check.md) | Do the promises hold for a checker that was not written beside the code? |
 | [The last runs of 0.6.0](last-runs-0.6.0.md) | What was played after the last fixes, and what did it find? |
 | [Planted bugs](planted-bugs.md) | Which of the checker's own tests passed by luck, and which of its rules were too wide? |

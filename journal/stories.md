@@ -159,10 +159,11 @@ Nothing counts these, so the share of stories that fail is a lower bound. No bug
 | A parked call that was made after the cloning and before a reopening | `open` | It "carries on with the edits made since it was opened" |
 | Any code for a call that may be aborted | `judgeEndings` | Such calls "become problems too", with no code named |
 | With a clone, a failed call from before a restore that the office lacks | `judgeFailedCalls` | [`clone-loses-listed-call-in-restore`](bugs/clone-loses-listed-call-in-restore.md), whose story ends this with the step `strict` |
-| A waiting edit of a moved record that does not show, until a whole sync has run undisturbed | `show` | A tablet "can show the record in both or in neither meanwhile" ([promises](../docs/promises.md)). In stories of only appends and others' moves, `judgeAppends` demands it at each step |
-| The same of an edit that saw no record, or that waits behind a move | `show` | [`waiting-moves-misshown`](bugs/waiting-moves-misshown.md) |
-| Either of two records that come to one name | `fits` | The same |
-| A pending move of a record that has gone, shown as any version since its author's, with or without edits that have failed | `lastKnown` | The same |
+| A waiting edit of a moved record that does not show on every row, until a whole sync has run undisturbed | `show` | A tablet "can show the record in both or in neither meanwhile" ([promises](../docs/promises.md)). `judgeAppends` demands an append on some row whenever its record shows, and after each whole sync |
+| A record that leaves the needs during a sync, and hides an edit that was made during that sync | `judgeAppends` | It would leave the view with the next sync anyway (seeds 43000772 and 43002517, of moves and needs alone) |
+| A pending move of a record that has gone, shown as any version since its author's | `lastKnown` | It shows "as it was last known" |
+
+Three that excused [`waiting-moves-misshown`](bugs/waiting-moves-misshown.md) are gone: a hidden append behind the tablet's own move, either of two records that come to one name, and a failed edit on a pending move's record.
 
 One more had neither, and is gone: a delete of a mix of the records that its author may have expected, if those were over 32.
 
