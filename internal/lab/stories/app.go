@@ -153,9 +153,10 @@ func (p *player) enrol(calls []*call, retries set) error {
 			return failf("unsaved-missing", "Unsaved should have %d new calls, and has %+v", len(calls), listed)
 		}
 		c.number, c.after, c.retries, c.since = len(m.calls), t.live(), retries, m.leastIndexes()
+		c.restoresHeard = t.restoresHeard
 		for _, e := range c.edits {
 			if e.backdated {
-				c.since[e.id] = e.form.since[e.id]
+				c.since[e.id], c.restoresHeard = e.form.since[e.id], min(c.restoresHeard, e.form.restoresHeard)
 			}
 		}
 		m.calls = append(m.calls, c)
@@ -221,7 +222,7 @@ func (p *player) withdraw(nth int) error {
 			}
 		}
 		// A lost call has become a problem. A later restore, of which the store has not heard, may have brought it back.
-		if !t.inherited.has(n) && (!t.everSaved.has(n) || t.restoresHeard == p.Counts["restores"]) {
+		if !t.inherited.has(n) && (!t.everSaved.has(n) || t.restoresHeard == p.model.restores) {
 			return p.model.keep(func(w *world) *Failure {
 				if w.outcomes[n].applied() {
 					return failf("withdraw", "%v was withdrawn, though it had applied", p.model.calls[n])
@@ -269,7 +270,7 @@ func problemIDs(problems []*problem) (ids []int64) {
 // retry makes a failed call again, each edit where its record now shows, without what the rule refuses or has counted already.
 func (p *player) retry(nth int) error {
 	t := p.tablet
-	problems := t.unresolved(nth, func(p *problem) bool { return !p.applies() && p.Kind != client.Parked })
+	problems := t.unresolved(nth, func(p *problem) bool { return !p.applies() && (p.Kind != client.Parked || p.Code == outcomeUnknown) })
 	var edits []*edit
 	records := t.records
 	for _, old := range problems {

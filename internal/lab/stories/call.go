@@ -22,6 +22,8 @@ type call struct {
 	after   set      // the calls in its store, as it was made, that were not known to have failed
 	retries set      // the failed calls that it makes again
 	since   [ids]int // how many versions each id had at least, as it was made
+
+	restoresHeard int // by its store, as its records were read
 }
 
 // edit is an edit as the app has made it, with what its author saw.

@@ -19,8 +19,10 @@ type form struct {
 	draft []byte // the record as JSON, since a form outlives the app
 	seen  content
 	bases []base
-	calls int      // how many had been made
-	since [ids]int // as for a call
+	calls int // how many had been made
+
+	since         [ids]int // as for a call
+	restoresHeard int
 
 	known  []content // once it is saved: what it showed, with or without the store's edits since
 	shaken bool      // likewise: an edit that it showed, or one since, has failed, so that known may lack a value
@@ -38,6 +40,7 @@ func (p *player) openForm(i id, read string) error {
 		return err
 	}
 	f := &form{ref: at, seen: t.records[i][at.region], bases: p.model.bases(&t.view, at), calls: len(p.model.calls), since: p.model.leastIndexes()}
+	f.restoresHeard = t.restoresHeard
 	f.draft, err = json.Marshal(record)
 	t.forms[i] = f
 	p.note("%v shows %s", at, f.seen.show())
@@ -282,7 +285,7 @@ func (e *edit) staysPut() bool {
 func (p *player) noteDownloads() {
 	t := p.tablet
 	t.changed |= p.officeEdited
-	if p.copied || p.model.hasRestored {
+	if p.copied || p.model.hasRestored() {
 		t.changed = one(ids) - 1
 	}
 }

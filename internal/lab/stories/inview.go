@@ -14,7 +14,7 @@ import (
 // If they wait for their author, or the tablet does not need all, so it may until a whole sync has run. due has the calls from before that.
 func (p *player) judgeAppends(due set) error {
 	t := p.tablet
-	if p.copied || p.model.hasRestored {
+	if p.copied || p.model.hasRestored() {
 		return nil
 	}
 	if !t.narrowed && !slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "user" }) {

@@ -24,9 +24,10 @@ type fates struct {
 type expectation struct {
 	records []content
 	thinned bool
-	wished  set // the slots that failed calls have changed
-	parked  set // the slots whose values, as its author saw them, have parked adds or appends in them
-	blurred set // the slots in which it may meet a conflict all the same
+	wished  set  // the slots that failed calls have changed
+	parked  set  // the slots whose values, as its author saw them, have parked adds or appends in them
+	blurred set  // the slots in which it may meet a conflict all the same
+	frozen  bool // the store may be unable to work it out again, so that a delete may fail needlessly
 }
 
 func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
@@ -63,6 +64,9 @@ func (m *model) expects(e *edit, f fates) expectation {
 			for _, failed := range m.calls[n].edits {
 				if failed.id == e.id { // what its author had not seen beneath it, the later ones have not either
 					x.blurred |= failed.doubted()
+					if m.mayBeFrozen(e, f) {
+						x.noteFrozen(failed, m.savedBefore.has(e.call.number))
+					}
 				}
 				if failed.id == e.id && failed.grows() {
 					x.wished |= failed.values.slots()
@@ -366,7 +370,7 @@ func obstacle(e *edit, record content, x expectation, ch *choices) string {
 			same, seen = same && x.mayHave(slot(s), value), seen && e.mayReplace(slot(s), value)
 		}
 		same = same && slices.Contains(x.records, record)
-		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists() || e.doubted()|x.blurred != 0
+		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists() || e.doubted()|x.blurred != 0 || x.frozen
 		same = (same || record == e.seen) && seen || e.form != nil && record == e.form.seen
 		if ch.allowed(changed, same || !e.meets(record)) {
 			return "changed"

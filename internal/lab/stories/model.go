@@ -15,7 +15,9 @@ type model struct {
 	worlds          []world
 	calls           []*call
 	restored        set // the calls that are older than a restore
-	hasRestored     bool
+	savedBefore     set // those of them that a store had counted as saved
+	restores        int
+	restoredFrom    set      // the backups
 	setSinceRestore [ids]set // the slots that the office has set since
 
 	servers map[server]*server
@@ -146,7 +148,9 @@ func (m *model) send(before, q *queue, user string, due set) error {
 		w := m.worlds[i]
 		f, _ := m.fates(&w.server, before, q)
 		open := before.live() &^ f.failed &^ q.parked
-		for n := range (open &^ q.unsent).each() {
+		// A call that had been saved is parked if it fails.
+		refused := q.givenUp() &^ before.parked & m.savedBefore
+		for n := range (open&^q.unsent | refused).each() {
 			c := m.calls[n]
 			if c.author != user || w.outcomes[n] != nil {
 				continue
@@ -162,7 +166,7 @@ func (m *model) send(before, q *queue, user string, due set) error {
 				for i, v := range next.now {
 					key.cells[i] = v.cells
 				}
-				if known[key] || outOfTurn {
+				if known[key] || outOfTurn || refused.has(n) && next.outcomes[n].applied() {
 					return
 				}
 				known[key] = true
@@ -313,7 +317,7 @@ func (m *model) leastIndexes() [ids]int {
 // edit applies an edit of the office's, which sees the record as it is.
 func (m *model) edit(e *edit, fresh identity) {
 	for s := range slots {
-		if m.hasRestored && !e.grows() && (e.values[s] != "" || e.op == client.OpPut) {
+		if m.hasRestored() && !e.grows() && (e.values[s] != "" || e.op == client.OpPut) {
 			m.setSinceRestore[e.id] |= one(int(s))
 		}
 	}
@@ -331,8 +335,10 @@ func (m *model) backUp(name int) {
 	m.change(func(w *world) { w.backups[name] = intern(m.servers, w.server) })
 }
 
+func (m *model) hasRestored() bool { return m.restores > 0 }
+
 func (m *model) restore(name int) {
-	m.restored, m.hasRestored = one(len(m.calls))-1, true
+	m.restored, m.restores, m.restoredFrom = one(len(m.calls))-1, m.restores+1, m.restoredFrom|one(name)
 	m.forget()
 	m.change(func(w *world) {
 		w.outcomes = w.backups[name].outcomes

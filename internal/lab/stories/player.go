@@ -27,7 +27,6 @@ type player struct {
 	tablets   []*tablet
 	syncing   *syncing
 	copied    bool // there has been more than one copy of the store
-	strict    bool // the model makes no allowance for the listed calls that a clone loses
 	unchecked bool // the server has changed since it was read
 	notes     []string
 
@@ -178,8 +177,6 @@ func (p *player) do(s step) error {
 				return err
 			}
 		}
-	case "strict":
-		p.strict = true
 	case "drop":
 		p.link.drop()
 	case "needs":
@@ -217,7 +214,7 @@ func (p *player) do(s step) error {
 	case "restore":
 		p.model.restore(s.number())
 		for _, t := range p.tablets {
-			t.settled = 0
+			t.settled, p.model.savedBefore = 0, p.model.savedBefore|t.everSaved
 		}
 		p.unchecked = true
 		p.count("restores")

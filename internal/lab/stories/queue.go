@@ -207,7 +207,13 @@ func (m *model) waiting(q *queue, user string, interrupted bool) (waiting set) {
 		for failed := range c.retries.each() {
 			waits = waits || interrupted && m.calls[failed].author != user && slices.ContainsFunc(c.edits, (*edit).grows)
 		}
-		for earlier := range waiting.each() {
+		var unlisted set // after a second restore, the office has to get another user's failed call again before any later one
+		for failed := range (q.failed & m.restored & (one(n) - 1)).each() {
+			if m.restores > 1 && m.calls[failed].author != user {
+				unlisted |= one(failed)
+			}
+		}
+		for earlier := range (waiting | unlisted).each() {
 			waits = waits || slices.ContainsFunc(c.edits, func(e *edit) bool { return m.calls[earlier].touches(e.id) })
 		}
 		if waits {

@@ -29,7 +29,7 @@ func (p *player) takeUpChanges(e, failed *edit, now content) {
 		return
 	}
 	f := p.tablet.knownFates()
-	x, sure := p.model.expects(failed, f), !p.model.hasRestored && !p.copied && p.model.touching(f.unsure, e.id) == 0
+	x, sure := p.model.expects(failed, f), !p.model.hasRestored() && !p.copied && p.model.touching(f.unsure, e.id) == 0
 	e.stale = new(e.values)
 	for s := place + 1; s < slots; s++ {
 		if e.values[s] != failed.seen[s] || sure && s != number && s != list && !x.mayHave(s, e.values[s]) {

@@ -18,10 +18,11 @@ type officeConflict struct {
 }
 
 type refusedCall struct {
-	Reason struct{ Code string }
-	Author string
-	Made   time.Time
-	Edits  []struct {
+	Reason         struct{ Code string }
+	MayHaveApplied bool `json:"may_have_applied"`
+	Author         string
+	Made           time.Time
+	Edits          []struct {
 		Op client.Op
 		ID string
 		officeContent
@@ -94,20 +95,27 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 			e.op == client.OpPut && (e.values[s] == e.seen[s] || e.leavesAsRead(s) || p.model.expects(e, f).mayHave(s, e.values[s]))
 	}
 	for _, c := range p.model.calls {
-		listings := 0
+		// After a restore a store cannot tell what its copy has done, and its listing says so. A review of that has to be forced.
+		listings, hedged := 0, 0
 		for _, r := range refused {
-			if r.lists(c, mayLack) {
+			switch {
+			case !r.lists(c, mayLack):
+			case r.MayHaveApplied && p.copied && p.model.hasRestored() && hedged == 0:
+				hedged++
+			default:
 				listings++
 			}
 		}
 		if listings > 1 || listings == 1 && w.outcomes[c.number].applied() {
 			return failf("office-twice", "%v is among the refused calls %d times, and %s", c, listings, w.outcomes[c.number].describe())
 		}
-		unlisted := p.copied && !p.strict // the open bug clone-loses-listed-call-in-restore
-		if listings == 1 || p.model.restored.has(c.number) && (w.outcomes[c.number].applied() || unlisted) {
+		if listings+hedged > 0 || p.model.restored.has(c.number) && w.outcomes[c.number].applied() {
 			continue
 		}
 		for _, t := range p.tablets {
+			if f := p.judgeLostAgain(t, c, conflicts); f != nil && !w.outcomes[c.number].applied() {
+				return f
+			}
 			for _, problem := range t.problems {
 				isConflict := func(o officeConflict) bool {
 					return o.Code == problem.Code && o.Record == problem.Edit.ID && o.Author == c.author

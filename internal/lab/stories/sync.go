@@ -3,7 +3,6 @@ package stories
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/client"
@@ -120,7 +119,7 @@ func (p *player) check(complete *syncing) error {
 	if err := p.read(t); err != nil {
 		return err
 	}
-	if err := errors.Join(m.judgeProblems(&before, &t.queue), p.judgeParked(t.parked&^before.parked)); err != nil {
+	if err := m.judgeProblems(&before, &t.queue); err != nil {
 		return err
 	}
 	var due set
@@ -140,6 +139,7 @@ func (p *player) check(complete *syncing) error {
 		p.complete(complete)
 	}
 	judges := []func(*world) *Failure{
+		func(w *world) *Failure { return p.judgeParked(w, &before) },
 		func(w *world) *Failure { return m.judgeEndings(&w.server, &before, &t.queue, t.all(), due) },
 		func(w *world) *Failure {
 			if records == nil {
@@ -182,28 +182,11 @@ func (p *player) complete(s *syncing) {
 			}
 		})
 	}
-	t.restoresHeard = p.Counts["restores"]
+	t.restoresHeard = p.model.restores
 	if s.needs == t.needs {
 		t.settled = t.saved & s.queued
 	}
 	if !s.held {
 		t.synced = s.queued
 	}
-}
-
-// judgeParked checks that only those calls are parked that another copy of the store may have sent, "as may be a saved one after a restore".
-// A call that makes an add or an append of such a call again "is parked if the library cannot tell whether the first has applied".
-// A clone "may park a call that retries an older add", that is one from before it was opened. It can tell while the other copy has that unsent.
-func (p *player) judgeParked(parked set) error {
-	for n := range parked.each() {
-		standsFor := one(n)
-		if c := p.model.calls[n]; p.copied && slices.ContainsFunc(c.edits, (*edit).grows) {
-			other := p.tablets[1-p.tablet.store]
-			standsFor |= c.retries &^ other.unsent
-		}
-		if !p.copied || p.tablet.inherited&standsFor == 0 && !(p.model.restored&p.tablet.everSaved).has(n) {
-			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])
-		}
-	}
-	return nil
 }

@@ -1,4 +1,3 @@
-strict
 backup 1
 clone
 add x n=400; patch x bad=1
