@@ -8,7 +8,7 @@ import (
 )
 
 // dispatcher is an office program that moves the technicians' parcels through restores. A restore may undo its moves,
-// and it sends none again, so the tablets' edits must find records that have gone back.
+// and it sends none again, so the tablets' edits must apply to the right record or reach the office.
 type dispatcher struct {
 	*Workload
 	who    identity

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -123,8 +125,12 @@ func (w *Workload) finishRestores(ctx context.Context, addresses []string) error
 		w.bookkeeper.verify(final)
 	}
 	times := w.verifyRecords(final)
+	listed, err := w.tagsWithOffice(ctx, addresses[0])
+	if err != nil {
+		return err
+	}
 	for _, t := range everyone {
-		t.verifyTags(times)
+		t.verifyTags(times, listed)
 		t.verifyOrder(final)
 		if err := reader.verifyFiles(ctx, t.attached); err != nil {
 			return failed(reader.who.device, err)
@@ -160,7 +166,35 @@ func (w *Workload) verifyRecords(final map[client.Ref]contents) (times map[strin
 	return times
 }
 
-func (t *technician) verifyTags(times map[string]int) {
+// tagsWithOffice returns how often each tag is among the refused calls and the conflicts.
+func (w *Workload) tagsWithOffice(ctx context.Context, address string) (map[string]int, error) {
+	type content struct{ Fields struct{ Trail any } }
+	listed := map[string]int{}
+	for _, path := range []string{"conflicts", "refused"} {
+		for after, more := "", true; more; more = after != "" {
+			var page struct {
+				Conflicts []struct{ Lost content }
+				Refused   []struct{ Edits []content }
+				Next      string
+			}
+			if err := w.office(ctx, address, officeCall{who: w.auditor, method: http.MethodGet, path: path + "?after=" + url.QueryEscape(after), out: &page}); err != nil {
+				return nil, err
+			}
+			for _, c := range page.Conflicts {
+				listed[fmt.Sprint(c.Lost.Fields.Trail)]++
+			}
+			for _, call := range page.Refused {
+				for _, e := range call.Edits {
+					listed[fmt.Sprint(e.Fields.Trail)]++
+				}
+			}
+			after = page.Next
+		}
+	}
+	return listed, nil
+}
+
+func (t *technician) verifyTags(times, listed map[string]int) {
 	t.Add("edits looked for", len(t.made))
 	for _, tag := range slices.Sorted(maps.Keys(t.made)) {
 		switch {
@@ -168,9 +202,11 @@ func (t *technician) verifyTags(times map[string]int) {
 			t.Violate(Once, "the edit %s of %s applied %d times", tag, t.who.device, times[tag])
 		case t.refused[tag] && times[tag] > 0:
 			t.Violate(Once, "%s was told that its edit %s had not applied, and then it did", t.who.device, tag)
-		case t.refused[tag] && strings.HasPrefix(tag, jobTag):
+		case (t.refused[tag] || t.parked[tag]) && strings.HasPrefix(tag, jobTag):
 			t.Violate(NothingVanishes, "%s shows its edit %s as a problem, which had no condition", t.who.device, tag)
-		case !t.refused[tag] && times[tag] == 0:
+		case t.parked[tag] && times[tag]+listed[tag] != 1:
+			t.Violate(NothingVanishes, "%s has parked its edit %s, which applied %d times and is with the office %d times", t.who.device, tag, times[tag], listed[tag])
+		case !t.refused[tag] && !t.parked[tag] && times[tag] == 0:
 			t.Violate(Saved, "the edit %s of %s neither applied nor was among its problems", tag, t.who.device)
 		}
 	}

@@ -32,10 +32,11 @@ type technician struct {
 	attached []client.Ref    // records that it has given a file, whose bytes are their id
 	made     map[string]int  // the tags that the library accepted, each with its number in their order
 	refused  map[string]bool // those that it has since shown as not applied
+	parked   map[string]bool // those that a restore has left to the office, and that may have applied
 }
 
 func (w *Workload) newTechnician(who identity, random *rand.Rand) *technician {
-	t := &technician{Workload: w, who: who, random: random, users: []identity{who}, made: map[string]int{}, refused: map[string]bool{}}
+	t := &technician{Workload: w, who: who, random: random, users: []identity{who}, made: map[string]int{}, refused: map[string]bool{}, parked: map[string]bool{}}
 	t.signedIn.Store(&who)
 	return t
 }
@@ -208,16 +209,21 @@ func (t *technician) read(app *client.Client) (map[client.Ref]contents, error) {
 }
 
 // dismissProblems takes note of the edits that did not apply. A user would now do that work again, so they must never apply.
+// Those that a restore has parked are the office's to do.
 func (t *technician) dismissProblems(app *client.Client) error {
 	problems, err := app.Problems()
 	for _, p := range problems {
+		noted := t.refused
+		if p.Kind == client.Parked {
+			noted = t.parked
+		}
 		var tag string
 		if text, ok := p.Edit.Fields[trailField].(json.RawMessage); ok && json.Unmarshal(text, &tag) == nil {
-			t.refused[tag] = true
+			noted[tag] = true
 		}
 		t.Count("problem: " + p.Code)
-		if p.Kind == client.Parked {
-			t.Violate(NothingVanishes, "%s was never restored or cloned, yet gave up on %v", t.who.device, p.Edit.Ref)
+		if p.Kind == client.Parked && (p.Code != "outcome_unknown" || p.Edit.Type == photoType) {
+			t.Violate(NothingVanishes, "%s was never restored or cloned, yet gave up on %v as %s", t.who.device, p.Edit.Ref, p.Code)
 		}
 		err = errors.Join(err, app.Resolve(p.ID))
 	}
