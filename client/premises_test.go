@@ -41,8 +41,10 @@ func TestFollowedCallFailsWithItsMoveAfterARestore(t *testing.T) {
 	officeMoves(site, "south", "east")
 	ana.sync().wantProblems()
 
-	ana = ana.as(only(officeMoves(restore(), "north", "east"), "ana")).sync()
-	ana.wantProblems(`conflict moved null null`, `rejected aborted {"status":"done"} null`)
+	site = officeMoves(restore(), "north", "east")
+	ana = ana.as(only(site, "ana")).sync()
+	ana.wantParked("null", `{"status":"done"}`)
+	wantListed(t, site, map[string]int{`"author":"ana"`: 2, `"move"`: 1, "done": 1})
 	ana.want(order("east", 17), `problem p {"status":"open"}`)
 }
 
@@ -56,8 +58,8 @@ func TestFollowedCallFailsWithItsConditionAfterARestore(t *testing.T) {
 
 	site = restore()
 	site.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "status", `"closed"`))
-	ana = ana.as(only(site, "ana")).sync()
-	ana.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`)
+	ana.as(only(site, "ana")).sync().wantParked(`{"hours":1}`, `{"hours":5}`)
+	wantInDoubt(t, site, 2)
 }
 
 // The original has seen the move fail, and the patch with it. By the time that the clone syncs, the record is in the move's target.

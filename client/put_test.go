@@ -184,7 +184,7 @@ func TestPutKeepsAFieldThatItsOwnCallAddsTo(t *testing.T) {
 }
 
 // The edit that the put has counted on fails when it is offered again.
-func TestPutKeepsItsFieldsIfAnEarlierEditFailsAfterARestore(t *testing.T) {
+func TestPutIsParkedWithAnEarlierEditThatFailsAfterARestore(t *testing.T) {
 	t.Parallel()
 	for _, earlier := range []client.Edit{client.Patch(seventeen, client.Fields{"hours": 5}), addHours(5), client.Put(seventeen, client.Fields{"status": "open", "hours": 5})} {
 		for _, state := range []string{"unsent", "sealed", "settled", "settled behind a move"} {
@@ -207,8 +207,21 @@ func TestPutKeepsItsFieldsIfAnEarlierEditFailsAfterARestore(t *testing.T) {
 				}
 				site = restore()
 				site.Write("north", devicetest.Edit(pb.Edit_DELETE, "order", "other", ""))
-				if codes := ana.as(only(site, "ana")).sync().problemCodes(); codes != fmt.Sprint("patch:deleted ", earlier.Op, ":aborted") && codes != "patch:deleted patch:aborted" {
-					t.Errorf("the problems are %s", codes)
+				ana = ana.as(only(site, "ana")).sync()
+				calls := map[int64]bool{}
+				for _, p := range ana.problems() {
+					if calls[int64(p.Call)] = true; p.Code != "outcome_unknown" {
+						t.Errorf("a problem is %+v", p)
+					}
+				}
+				newApp(t, only(site, "ben"), north, south).sync().want(form, `synced p {"status":"open"}`)
+				listed := listedCalls(t, site)
+				if len(listed) != len(calls) || len(calls) < 2 {
+					t.Fatalf("of %d parked calls the office has %+v", len(calls), listed)
+				}
+				site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "other", ""))
+				for _, c := range listed {
+					must(t, c.force(site))
 				}
 				newApp(t, only(site, "ben"), north, south).sync().want(form, `synced p {"hours":5}`)
 			})

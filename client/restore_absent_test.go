@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -115,5 +116,55 @@ func TestTheRecordOfAnAbsentUsersLostEditIsAskedAfterAheadOfItsTable(t *testing.
 	must(t, tablet.through(proxy, only(site, "ben"), func(int32) {}).Sync(t.Context()))
 	if !asked.Load() {
 		t.Error("the record is never asked after")
+	}
+}
+
+// askedAhead syncs as Ben with a restored site, and returns the records that are asked after before any table is asked for.
+func (a *app) askedAhead(site *devicetest.Site) map[string]bool {
+	var mu sync.Mutex
+	asked, tables := map[string]bool{}, false
+	proxy := site.NewProxy()
+	proxy.Rewrite = func(body []byte) []byte {
+		var request pb.SyncRequest
+		_, payload, err := wire.ReadFrame(bufio.NewReader(bytes.NewReader(body)))
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && proto.Unmarshal(payload, &request) == nil && request.Epoch != 1 && !tables {
+			for _, ref := range request.Locate {
+				asked[ref.Region+"/"+ref.Id] = true
+			}
+			tables = len(request.Tables) > 0
+		}
+		return body
+	}
+	must(a.t, a.through(proxy, only(site, "ben"), func(int32) {}).Sync(a.t.Context()))
+	mu.Lock()
+	defer mu.Unlock()
+	return asked
+}
+
+// Only the server knows whether a recovery has kept a lost add in its record, on which it must then not be shown again.
+func TestAllRecordsOfAnAbsentUsersLostEditsAreAskedAfterAheadOfTheirTable(t *testing.T) {
+	t.Parallel()
+	site, tablet, _ := pair(t, north)
+	var puts, adds []client.Edit
+	for i := range 2*wire.MaxLocated + 1 {
+		puts, adds = append(puts, client.Put(order("north", 100+i), client.Fields{})), append(adds, client.Add(order("north", 100+i), client.Fields{"hours": 5}))
+	}
+	tablet.apply(puts...).sync()
+	restore := site.BackUp()
+	if asked := tablet.apply(adds...).sync().askedAhead(restore()); len(asked) != len(adds) {
+		t.Errorf("%d of %d records are asked after", len(asked), len(adds))
+	}
+}
+
+func TestALostEditThatHadFollowedItsRecordIsAskedAfterWhereItWasSaved(t *testing.T) {
+	t.Parallel()
+	site, tablet, _ := pair(t, north, south)
+	restore := site.BackUp()
+	tablet.apply(addHours(5))
+	officeMoves(site, "north", "south")
+	if asked := tablet.sync().askedAhead(restore()); !asked["south/17"] {
+		t.Errorf("only %v are asked after", asked)
 	}
 }

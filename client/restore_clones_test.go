@@ -35,8 +35,9 @@ func TestCloneDoublesNoEditThatHadFollowedItsRecord(t *testing.T) {
 			clone.returnsTo(officeMoves(site, "north", "south"), "ana").wantProblems(parked)
 		},
 		"the clone is back first": func(site *devicetest.Site, original, clone *app) {
-			clone.returnsTo(officeMoves(site, "north", "south"), "ana").wantProblems()
+			clone.returnsTo(officeMoves(site, "north", "south"), "ana").wantParked(`{"hours":5}`)
 			original.returnsTo(site, "ana").wantProblems(parked)
+			reviewByForce(clone.t, site, 1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -28,7 +28,7 @@ func TestQueuedMoveCarriesAnAddOnceWhenAnEarlierEditFailsAfterARestore(t *testin
 			tablet = tablet.as(configFor(site, "ben")).apply(client.Move(seventeen, "south"))
 
 			tablet = tablet.returnsTo(restore(), "ana")
-			tablet.wantProblems(`rejected wrong_kind {"poles":2} null`)
+			tablet.wantParked(`{"poles":2}`)
 			if hours := tablet.count("SELECT sum(field(fields, 'hours')) FROM records"); hours != 15 {
 				t.Errorf("10 + 5 shows as %d", hours)
 			}
@@ -36,7 +36,7 @@ func TestQueuedMoveCarriesAnAddOnceWhenAnEarlierEditFailsAfterARestore(t *testin
 	}
 }
 
-func TestAddThatFollowsItsRecordAfterARestoreShowsOnce(t *testing.T) {
+func TestAddOfARecordThatHasMovedSinceTheBackupNeverShowsTwice(t *testing.T) {
 	t.Parallel()
 	site := siteWithHours(t)
 	restore := site.BackUp()
@@ -50,7 +50,7 @@ func TestAddThatFollowsItsRecordAfterARestoreShowsOnce(t *testing.T) {
 	tablet = tablet.as(config)
 	var cut atomic.Bool // the first reply with a receipt ends there
 	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
-		if r, err := tablet.Get(context.Background(), inTheSouth); err != nil || jsonOf(t, r.Fields) != `{"hours":15}` {
+		if r, err := tablet.Get(context.Background(), inTheSouth); err != nil || jsonOf(t, r.Fields) != `{"hours":15}` && len(tablet.problems()) == 0 || jsonOf(t, r.Fields) == `{"hours":20}` {
 			t.Errorf("between requests, 10 + 5 shows as %s (%v)", jsonOf(t, r.Fields), err)
 		}
 		reply := forward()
@@ -68,5 +68,8 @@ func TestAddThatFollowsItsRecordAfterARestoreShowsOnce(t *testing.T) {
 		}
 		_, _ = w.Write(reply)
 	})
+	tablet.sync().wantParked(`{"hours":5}`)
+	tablet.want(inTheSouth, `synced p {"hours":10}`)
+	reviewByForce(t, restored, 1)
 	tablet.sync().want(inTheSouth, `synced p {"hours":15}`)
 }

@@ -20,10 +20,11 @@ func followedBeforeUpgrade(t *testing.T) (_ *devicetest.Site, path string) {
 	return restore(), ana.path
 }
 
-func TestCallThatFollowedItsRecordBeforeTheUpgradeFindsItAfterARestore(t *testing.T) {
+func TestReviewFindsTheRecordThatACallFollowedBeforeTheUpgradeAndARestore(t *testing.T) {
 	t.Parallel()
 	site, path := followedBeforeUpgrade(t)
-	reopen(t, path, only(site, "ana")).sync().wantProblems()
+	reopen(t, path, only(site, "ana")).sync().wantParked(`{"hours":1}`)
+	reviewByForce(t, site, 1)
 	wantHours(t, site, "11")
 }
 
@@ -34,5 +35,6 @@ func TestDependentFailsWithACallThatFollowedItsRecordBeforeTheUpgrade(t *testing
 	tablet := reopen(t, path, only(site, "ben")).returnsTo(site, "ben").apply(addHours(5))
 	tablet = tablet.returnsTo(site, "ana").returnsTo(site, "ben")
 	wantHours(t, site, "20")
-	tablet.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`)
+	tablet.wantParked(`{"hours":1}`, `{"hours":5}`)
+	wantInDoubt(t, site, 2)
 }

@@ -7,21 +7,25 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Two users append to records that the office moves about, while any of the backups so far is restored, and often too soon for both to return.
+// Two users append to records, while any of the backups so far is restored, and often too soon for both to return.
+// Each append applies by itself, unless the office moves the records about. Then the office is given those that do not.
 func TestEachAppendComesBackOnceAndInOrderWhateverIsRestored(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(6) {
+		seed, moving := run%4, run < 4
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
 			random, regions, users := rand.New(rand.NewPCG(seed, 35)), [2]string{"north", "south"}, [2]string{"ana", "ben"}
 			type places [3]int // by record
 			site, where, made := devicetest.NewSite(t, 1), places{}, [3][]int{}
 			move := func(id int) {
+				if !moving {
+					return
+				}
 				site.Write(regions[where[id]], &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: fmt.Sprint(id), MovedTo: regions[1-where[id]]})
 				where[id] = 1 - where[id]
 			}
@@ -63,9 +67,28 @@ func TestEachAppendComesBackOnceAndInOrderWhateverIsRestored(t *testing.T) {
 				tablet = tablet.returnsTo(site, users[turn%2])
 				tablet.wantEachOnceInOrder(len(where))
 			}
-			tablet.sync().wantProblems()
+			tablet = tablet.returnsTo(site, "ana").returnsTo(site, "ben").sync()
+			if !moving {
+				tablet.wantProblems()
+			}
+			listed, parked := map[string]int{}, map[string]bool{}
+			for _, c := range listedCalls(t, site) {
+				listed[string(c.Edits[0].Fields["log"])]++
+			}
+			for _, p := range tablet.problems() {
+				parked[jsonOf(t, p.Edit.Fields["log"])] = p.Kind == "parked"
+			}
 			for id, log := range made {
-				tablet.want(order(regions[where[id]], id), "synced  "+jsonOf(t, client.Fields{"log": log}))
+				applied := slices.DeleteFunc(log, func(step int) bool {
+					if item := fmt.Sprint(step); listed[item] > 1 || listed[item] == 1 && !parked[item] {
+						t.Errorf("%s is listed %d times, and parked: %v", item, listed[item], parked[item])
+					}
+					return listed[fmt.Sprint(step)] > 0
+				})
+				r, err := tablet.Get(t.Context(), order(regions[where[id]], id))
+				if want := jsonOf(t, applied); err != nil || jsonOf(t, r.Fields["log"]) != want {
+					t.Errorf("record %d has %s (%v), and should have %s", id, jsonOf(t, r.Fields), err, want)
+				}
 			}
 		})
 	}

@@ -47,27 +47,48 @@ func TestEditsOfARecordThatOthersMoveKeepTheirOrderAfterRestores(t *testing.T) {
 			wednesday := site.BackUp()
 			tablet.apply(logs(inTheSouth, 3))
 
-			check := func(site *devicetest.Site) *devicetest.Site {
+			check := func(site *devicetest.Site, parked int) *devicetest.Site {
 				t.Helper()
 				tablet = tablet.returnsTo(site, second).returnsTo(site, "ana").returnsTo(site, second).sync()
-				tablet.wantProblems()
-				for _, a := range []*app{tablet, newApp(t, configFor(site, "cy"), north, south).sync()} {
-					a.want(inTheSouth, `synced p {"log":[1,2,3],"status":"done"}`)
-					a.want(other, `synced  {"log":[1]}`)
+				if problems := tablet.problems(); parked == 0 && len(problems) > 0 || parked > 0 && len(problems) != 5 {
+					t.Fatalf("the problems are %+v", problems)
 				}
+				reviewByForce(t, site, parked)
+				fresh := newApp(t, configFor(site, "cy"), north, south).sync()
+				fresh.want(inTheSouth, `synced p {"log":[1,2,3],"status":"done"}`)
+				fresh.want(other, `synced  {"log":[1]}`)
 				return site
 			}
-			thursday := check(officeMoves(monday(), "north", "south")).BackUp()
-			friday := check(wednesday()).BackUp()
-			check(thursday())
-			check(tuesday())
-			check(officeMoves(monday(), "north", "south"))
-			check(friday())
+			thursday := check(tuesday(), 0).BackUp()
+			friday := check(wednesday(), 0).BackUp()
+			check(thursday(), 0)
+			check(tuesday(), 0)
+			check(friday(), 0)
+			// The record has moved since this backup.
+			check(officeMoves(monday(), "north", "south"), 5)
+			check(wednesday(), 1)
 		})
 	}
 }
 
 func TestAnEditThatFollowsItsRecordAfterOneRestoreIsNotDoubledByTheNext(t *testing.T) {
+	t.Parallel()
+	ana, monday, tuesday := unansweredAdd(t)
+	check := func(site *devicetest.Site) *devicetest.Site {
+		t.Helper()
+		ana = ana.as(only(site, "ana")).sync()
+		ana.apply(client.Put(order("north", 19), client.Fields{})).sync() // which would release the receipts before it
+		ana.wantProblems()
+		ana.want(inTheSouth, `synced p {"hours":15}`)
+		return site
+	}
+	wednesday := check(monday()).BackUp()
+	check(tuesday())
+	check(wednesday())
+	check(monday())
+}
+
+func TestAnEditThatOneRestoreHasParkedIsNotDoubledByTheNext(t *testing.T) {
 	t.Parallel()
 	for name, send := range map[string]func(*app, *devicetest.Site) *app{
 		"acknowledged": func(a *app, _ *devicetest.Site) *app { return a.sync() },
@@ -78,27 +99,28 @@ func TestAnEditThatFollowsItsRecordAfterOneRestoreIsNotDoubledByTheNext(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			site, ana, _ := pair(t, north, south)
-			monday := site.BackUp()
+			site, _, _ := pair(t)
+			ana, monday := newApp(t, configFor(site, "ana"), north, south).sync(), site.BackUp()
 			ana = send(ana.apply(client.Add(seventeen, client.Fields{"hours": 8})), site)
 			tuesday := officeMoves(site, "north", "south").BackUp()
-			check := func(site *devicetest.Site) *devicetest.Site {
+			check := func(site *devicetest.Site, listed int) *devicetest.Site {
 				t.Helper()
 				ana = ana.as(only(site, "ana")).sync()
 				ana.apply(client.Put(order("north", 19), client.Fields{})).sync() // which would release the receipts before it
-				ana.wantProblems()
-				ana.want(inTheSouth, `synced p {"hours":8,"status":"open"}`)
+				ana.wantParked(`{"hours":8}`)
+				reviewByForce(t, site, listed)
+				newApp(t, configFor(site, "cy"), south).sync().want(inTheSouth, `synced p {"hours":8,"status":"open"}`)
 				return site
 			}
-			wednesday := check(officeMoves(monday(), "north", "south")).BackUp()
-			check(tuesday())
-			check(wednesday())
-			check(officeMoves(monday(), "north", "south"))
+			wednesday := check(officeMoves(monday(), "north", "south"), 1).BackUp()
+			check(tuesday(), 0)
+			check(wednesday(), 0)
+			check(officeMoves(monday(), "north", "south"), 1)
 		})
 	}
 }
 
-func TestAProblemIsParkedIfTheNextRestoreHoldsItsEdit(t *testing.T) {
+func TestAParkedProblemStaysTrueIfTheNextRestoreHoldsItsEdit(t *testing.T) {
 	t.Parallel()
 	site, ana, _ := pair(t, north)
 	monday := site.BackUp()
@@ -107,10 +129,10 @@ func TestAProblemIsParkedIfTheNextRestoreHoldsItsEdit(t *testing.T) {
 	restored.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "status", `"closed"`))
 	for _, site := range []*devicetest.Site{restored, monday()} {
 		ana = ana.as(only(site, "ana")).sync()
-		ana.wantProblems(`rejected precondition_failed {"hours":8} null`)
+		ana.wantParked(`{"hours":8}`)
 	}
 	ana = ana.as(only(tuesday(), "ana")).sync()
-	ana.wantProblems(`parked sequence_reused {"hours":8} null`)
+	ana.wantParked(`{"hours":8}`)
 	ana.want(seventeen, `problem p {"hours":8,"status":"open"}`)
 }
 
@@ -209,11 +231,10 @@ func TestAConflictOverOtherValuesAfterARestoreIsAnotherProblem(t *testing.T) {
 func TestALargeCallThatHasLeftARegionAndComeBackIsOfferedAgain(t *testing.T) {
 	t.Parallel()
 	site, ana, _ := pair(t, north, south)
-	officeMoves(officeMoves(site, "north", "south"), "south", "north")
-	restore := site.BackUp()
-	ana.sync().apply(client.Patch(seventeen, client.Fields{"sketch": noise(80_000)}), client.Add(seventeen, client.Fields{"hours": 8}))
+	ana.apply(client.Patch(seventeen, client.Fields{"sketch": noise(80_000)}), client.Add(seventeen, client.Fields{"hours": 8}))
 	officeMoves(site, "north", "south")
-	ana.sync()
+	var restore func() *devicetest.Site
+	ana = ana.syncAround(site, "ana", 2, func() { restore = officeMoves(site, "south", "north").BackUp() })
 	for range 3 {
 		ana = ana.as(only(restore(), "ana")).sync()
 		ana.wantProblems()
@@ -233,7 +254,7 @@ func TestARetriedAddIsNotDoubledIfTheNextRestoreHoldsTheFirst(t *testing.T) {
 		tuesday, restored := site.BackUp(), monday()
 		restored.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "status", `"closed"`))
 		ana = ana.as(only(restored, "ana")).sync()
-		failed := ana.wantProblems(`rejected precondition_failed {"hours":8} null`)[0]
+		failed := ana.wantParked(`{"hours":8}`)[0]
 		must(t, ana.Resolve(failed.ID, client.Add(seventeen, failed.Edit.Fields)))
 		if saved {
 			ana.sync()
@@ -277,17 +298,14 @@ func asFormat2(t *testing.T, path string) {
 
 func TestAnEditThatFollowedItsRecordBeforeTheUpgradeIsNotDoubledByTheNextRestore(t *testing.T) {
 	t.Parallel()
-	site, ana, _ := pair(t, north, south)
-	monday := site.BackUp()
-	ana.apply(client.Add(seventeen, client.Fields{"hours": 8})).sync()
-	tuesday := officeMoves(site, "north", "south").BackUp()
-	ana = ana.as(only(officeMoves(monday(), "north", "south"), "ana")).sync()
+	ana, monday, tuesday := unansweredAdd(t)
+	ana = ana.returnsTo(monday(), "ana").returnsTo(monday(), "ana")
 	must(t, ana.Close())
 	asFormat2(t, ana.path)
 
-	ana = reopen(t, ana.path, only(officeMoves(monday(), "north", "south"), "ana")).sync()
-	ana.want(inTheSouth, `synced p {"hours":8,"status":"open"}`)
+	ana = reopen(t, ana.path, only(monday(), "ana")).sync()
+	ana.want(inTheSouth, `synced p {"hours":15}`)
 	ana = ana.as(only(tuesday(), "ana")).sync()
-	ana.want(inTheSouth, `problem p {"hours":8,"status":"open"}`)
-	ana.wantProblems(`parked outcome_unknown {"hours":8} null`)
+	ana.want(inTheSouth, `problem p {"hours":15}`)
+	ana.wantParked(`{"hours":5}`)
 }

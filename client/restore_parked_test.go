@@ -48,8 +48,9 @@ func TestEditInItsSourceFailsWithAnArrivedMoveAfterARestore(t *testing.T) {
 	officeMoves(site, "south", "north")
 	ana.sync().apply(addHours(5))
 
-	ana = ana.returnsTo(officeMoves(restore(), "south", "east"), "ana")
-	ana.wantProblems(`conflict moved null null`, `rejected aborted {"hours":5} null`)
+	site = officeMoves(restore(), "south", "east")
+	ana.returnsTo(site, "ana").wantParked("null", `{"hours":5}`)
+	wantInDoubt(t, site, 2)
 }
 
 func TestEditAfterAnUploadThatOneOfTwoRestoresRefusedIsSaved(t *testing.T) {

@@ -84,13 +84,10 @@ func TestRetryOfARefusedAddCountsOnceInEveryBackup(t *testing.T) {
 // The add has left its upload to follow its record, so the refusal of that upload is not the add's.
 func TestRefusalOfAVacatedUploadDoublesNothingInTheNextBackup(t *testing.T) {
 	t.Parallel()
-	site := siteWithHours(t)
-	monday := site.BackUp()
-	ana := newApp(t, configFor(site, "ana"), north, south).sync().apply(addHours(5)).sync()
-	tuesday := officeMoves(site, "north", "south").BackUp()
-	ana = ana.returnsTo(officeMoves(monday(), "north", "south"), "ana")
+	ana, monday, tuesday := unansweredAdd(t)
+	ana = ana.returnsTo(monday(), "ana")
 	must(t, ana.SetNeeds(south))
-	ana = ana.as(only(officeMoves(monday(), "north", "south"), "ana", "south/*")).sync()
+	ana = ana.as(only(monday(), "ana", "south/*")).sync()
 	ana.want(inTheSouth, `synced p {"hours":15}`)
 
 	ana.returnsTo(tuesday(), "ana").want(inTheSouth, `synced p {"hours":15}`)

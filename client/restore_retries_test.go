@@ -155,7 +155,7 @@ func TestRetryCountsOnceIfARestoreHasAlreadyBroughtTheFirstBack(t *testing.T) {
 	site = early()
 	officeSetsHours(site, "11")
 	ana = ana.returnsTo(site, "ana").returnsTo(late(), "ana")
-	must(t, ana.Resolve(ana.wantProblems(`parked sequence_reused {"hours":5} null`)[0].ID, addHours(5)))
+	must(t, ana.Resolve(ana.wantParked(`{"hours":5}`)[0].ID, addHours(5)))
 	ana.want(seventeen, `synced p {"hours":15}`)
 	for _, restore := range []func() *devicetest.Site{late, early, late} {
 		site = restore()

@@ -29,8 +29,13 @@ func TestAnEditDoesNotReachTheEarlierHolderOfItsIDThatARestoreBringsBack(t *test
 	wantReview(t, site, "north false")
 	for _, a := range refused {
 		a = a.as(only(site, "ana")).sync()
-		a.wantProblems(`conflict deleted {"hours":1} {"hours":1}`)
+		a.wantParked(`{"hours":1}`)
 		a.want(seventeen, `problem p {"status":"open"}`)
+	}
+	for _, c := range listedCalls(t, site) {
+		if c.force(site) == nil {
+			t.Errorf("the office has given %+v to the earlier holder", c)
+		}
 	}
 	site = after()
 	for _, a := range applied {
@@ -39,7 +44,7 @@ func TestAnEditDoesNotReachTheEarlierHolderOfItsIDThatARestoreBringsBack(t *test
 	wantHours(t, site, "13")
 }
 
-func TestAnEditFindsTheRecordThatTheOfficeHasCreatedAndAssignedAgain(t *testing.T) {
+func TestAReviewFindsTheRecordThatTheOfficeHasCreatedAndAssignedAgain(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	restore := site.BackUp()
@@ -47,11 +52,13 @@ func TestAnEditFindsTheRecordThatTheOfficeHasCreatedAndAssignedAgain(t *testing.
 	a := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(1)).sync()
 	site = restore()
 	site.Write("east", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "10"))
-	a.as(only(officeMoves(site, "east", "north"), "ana")).sync().wantProblems()
+	a.as(only(officeMoves(site, "east", "north"), "ana")).sync().wantParked(`{"hours":1}`)
+	wantHours(t, site, "10")
+	reviewByForce(t, site, 1)
 	wantHours(t, site, "11")
 }
 
-func TestAnEditFollowsTheRecordThatAnotherTabletHasCreatedAgain(t *testing.T) {
+func TestAReviewFollowsTheRecordThatAnotherTabletHasCreatedAgain(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	restore := site.BackUp()
@@ -59,10 +66,10 @@ func TestAnEditFollowsTheRecordThatAnotherTabletHasCreatedAgain(t *testing.T) {
 	ben := newApp(t, configFor(site, "ben"), north, south).sync().apply(addHours(1)).sync()
 	site = restore()
 	ana.as(only(site, "ana")).sync()
-	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
+	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().wantReviewedInTheSouth(site)
 }
 
-func TestAnEditFollowsAMoveThatIsOfferedAgainOnARecordThatTheOfficeHasPutAgain(t *testing.T) {
+func TestAReviewFollowsAMoveThatIsOfferedAgainOnARecordThatTheOfficeHasPutAgain(t *testing.T) {
 	t.Parallel()
 	site, create := devicetest.NewSite(t, 1), devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "10")
 	restore := site.BackUp()
@@ -72,10 +79,10 @@ func TestAnEditFollowsAMoveThatIsOfferedAgainOnARecordThatTheOfficeHasPutAgain(t
 	site = restore()
 	site.Write("north", create)
 	ana.as(only(site, "ana")).sync()
-	ben.as(only(site, "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
+	ben.as(only(site, "ben")).sync().wantReviewedInTheSouth(site)
 }
 
-func TestAnEditFollowsTheRecordThatAReviewHasCreatedAgain(t *testing.T) {
+func TestAReviewFollowsTheRecordThatAReviewHasCreatedAgain(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	restore := site.BackUp()
@@ -84,5 +91,14 @@ func TestAnEditFollowsTheRecordThatAReviewHasCreatedAgain(t *testing.T) {
 	site = restore()
 	ana.as(only(site, "ana")).sync()
 	wantReview(t, site, "north true")
-	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
+	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().wantReviewedInTheSouth(site)
+}
+
+// wantReviewedInTheSouth wants an add of 1 to 10 hours parked, and to count once the office has applied it.
+func (a *app) wantReviewedInTheSouth(site *devicetest.Site) {
+	a.t.Helper()
+	a.wantParked(`{"hours":1}`)
+	a.want(inTheSouth, `synced p {"hours":10}`)
+	reviewByForce(a.t, site, 1)
+	a.sync().want(inTheSouth, `synced p {"hours":11}`)
 }

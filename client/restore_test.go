@@ -62,7 +62,8 @@ func TestEditsAfterACreateThatFailsOnARestoredClusterBecomeProblems(t *testing.T
 	restored := restore()
 	restored.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "17", "", "kind", `"pole"`))
 	ana = ana.as(only(restored, "ana")).sync()
-	ana.wantProblems(`rejected precondition_failed {"kind":"tree"} null`, `rejected aborted {"species":"oak"} null`)
+	ana.wantParked(`{"kind":"tree"}`, `{"species":"oak"}`)
+	wantInDoubt(t, restored, 2)
 	ana.want(seventeen, `problem  {"kind":"pole"}`)
 }
 
@@ -114,6 +115,7 @@ func TestAnEditOnItsWayAtARestoreIsNotSentOnceItIsAProblem(t *testing.T) {
 	restored := restore()
 	restored.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "17", "", "kind", `"pole"`))
 	ana = ana.as(only(restored, "ana")).sync()
-	ana.wantProblems(`rejected precondition_failed {"kind":"tree"} null`, `rejected aborted {"species":"oak"} null`)
+	ana.wantParked(`{"kind":"tree"}`, `{"species":"oak"}`)
+	wantInDoubt(t, restored, 2)
 	ana.want(seventeen, `problem  {"kind":"pole"}`)
 }

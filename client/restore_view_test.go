@@ -211,5 +211,8 @@ func TestCallsKeepTheirOrderWhenTheRecordMovesBackAfterARestore(t *testing.T) {
 	if ana.Sync(ctx) == nil {
 		t.Fatal("it synced without a reply")
 	}
-	ana.as(only(officeMoves(site, "south", "north"), "ana")).sync().want(seventeen, `synced p {"log":[1,2],"status":"open"}`)
+	ana = ana.as(only(officeMoves(site, "south", "north"), "ana")).sync()
+	ana.wantParked(`{"log":1}`, `{"log":2}`)
+	reviewByForce(t, site, 2)
+	ana.sync().want(seventeen, `problem p {"log":[1,2],"status":"open"}`)
 }

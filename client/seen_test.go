@@ -34,7 +34,7 @@ func TestARetryThatRespellsItsAmountCountsOnce(t *testing.T) {
 	newer := site.BackUp()
 
 	tablet = tablet.returnsTo(older(), "ben")
-	must(t, tablet.Resolve(tablet.wantProblems(`rejected precondition_failed {"hours":5.00} null`)[0].ID, addHours(5)))
+	must(t, tablet.Resolve(tablet.wantParked(`{"hours":5.00}`)[0].ID, addHours(5)))
 	tablet = tablet.sync().returnsTo(newer(), "ben")
 	if hours := tablet.count("SELECT CAST(field(fields, 'hours') AS INTEGER) FROM records"); hours != 15 {
 		t.Errorf("%d hours, not 15", hours)

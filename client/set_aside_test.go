@@ -37,7 +37,7 @@ func TestAnAttachBehindADeleteThatARestoreUndoesBecomesAProblem(t *testing.T) {
 	ana.apply(client.Delete(seventeen)).sync()
 	must(t, finish())
 	problems := ana.sync().returnsTo(restore(), "ana").problems()
-	if len(problems) != 2 || problems[0].Edit.Fields["photo"] == nil || problems[1].Code != "changed" || problems[0].Call == problems[1].Call {
+	if len(problems) != 2 || problems[0].Edit.Fields["photo"] == nil || problems[1].Code != "outcome_unknown" || problems[0].Call == problems[1].Call {
 		t.Errorf("the problems are %+v", problems)
 	}
 }

@@ -92,7 +92,8 @@ func TestEditBehindALostCreateThatFailsIsAProblem(t *testing.T) {
 		t.Fatal(err)
 	}
 	tablet = tablet.as(only(restored, "ana")).sync().as(only(restored, "ben")).sync()
-	tablet.wantProblems(`rejected precondition_failed {"kind":"tree"} null`, `rejected aborted {"species":"oak"} null`)
+	tablet.wantParked(`{"kind":"tree"}`, `{"species":"oak"}`)
+	wantInDoubt(t, restored, 2)
 	tablet.want(seventeen, `problem  {"kind":"pole"}`)
 }
 

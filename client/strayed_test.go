@@ -92,7 +92,7 @@ func TestACallThatFollowsItsRecordReachesNoOther(t *testing.T) {
 }
 
 // The backup has the record where the call was made, and its redirects are gone.
-func TestACallThatHadFollowedItsRecordFindsItAfterARestore(t *testing.T) {
+func TestReviewFindsTheRecordThatACallHadFollowedBeforeARestore(t *testing.T) {
 	t.Parallel()
 	stranger := client.Fields{"kind": "steel"}
 	inTheEast := order("east", 17)
@@ -128,8 +128,10 @@ func TestACallThatHadFollowedItsRecordFindsItAfterARestore(t *testing.T) {
 			config := configFor(restored, "ana")
 			config.Dial = restored.Dial
 			ana = ana.as(config).sync()
-			ana.wantProblems()
-			ana.want(seventeen, `synced p {"n":1,"status":"open"}`)
+			ana.wantParked(`{"n":1}`)
+			ana.want(seventeen, `problem p {"status":"open"}`)
+			reviewByForce(t, restored, 1)
+			ana.sync().want(seventeen, `problem p {"n":1,"status":"open"}`)
 			ana.want(inTheSouth, c.there)
 		})
 	}

@@ -102,7 +102,8 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Redesigning the queue](queue-redesign.md) | How does an edit survive the failure of an earlier one, and what does a download hold? |
 | [Open forms](open-forms.md) | Which version of a record was an edit made from, if the app does not say? |
 | [Long queues](long-queues.md) | How do 450 edits go in one request, in order, without a drop repeating them all? |
-| [Outlines](outlines.md) | What must a saved edit keep, if an earlier one can fail after a restore? |
+| *[Outlines](outlines.md)* | What must a saved edit keep, if an earlier one can fail after a restore? The next entry takes most of it away |
+| [Parking after a restore](park-after-restore.md) | Which calls can be made again by themselves, and what code does refusing the rest save? |
 | [Showing waiting edits](waiting-edits.md) | On which record does an edit without a receipt show, and does the copy hold it already? |
 | [Thinned snapshots](thinned-snapshots.md) | How do syncs that are all cut short complete, if the log is trimmed between them? |
 | [Room on a full disk](room-on-a-full-disk.md) | How does a tablet send its edits and drop a need when no space is left? |

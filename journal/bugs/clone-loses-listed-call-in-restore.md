@@ -6,4 +6,7 @@
 
 **Cause.** By reading: the upload that would list it again has lost its number to the other copy, and nothing hands the call in instead.
 
-**Open.** No fix was tried. Handing the call in under its id should do, since the office lists an id once.
+**Fix.** The hand-in stays, and is marked as one that may have applied. A saved call that is parked for the same reason is handed in too. Leaving either to the other copy failed: after two restores each left it to the other.
+The cost is that the office may be shown, so marked, a call that the other copy has saved.
+
+**Test.** `TestWorkOfOneCopyReachesTheOfficeIfTheOtherIsBackFirstAfterARestore`, and the story `other-copy-syncs-first`.

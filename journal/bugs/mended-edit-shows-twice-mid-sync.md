@@ -13,3 +13,7 @@
 **Test.** `TestTheRecordOfAnAbsentUsersLostEditIsAskedAfterAheadOfItsTable`, and the first script passed.
 
 **Left.** A request asks after 64 records: with 320 edited, 16 still showed twice. An edit that the old copy lacked, since its sync was cut, is not marked while that copy shows. A tablet of 0.5.0 never asks, which the script now shows.
+
+**Fixed in 0.7.0,** but for tablets of 0.5.0. The tables wait until every such record has been asked after. An add that the old copy lacks is marked as applied in the new epoch, which no test shows.
+An edit that had followed its record is also asked after where it was saved, since that region has the mending. That was the case `followed-add-shows-twice-after-recover`.
+The tests are `TestAllRecordsOfAnAbsentUsersLostEditsAreAskedAfterAheadOfTheirTable` and `TestALostEditThatHadFollowedItsRecordIsAskedAfterWhereItWasSaved`.

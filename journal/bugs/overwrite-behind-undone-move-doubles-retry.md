@@ -7,4 +7,6 @@ The overwriting put then makes a second record in the target, with the item in i
 
 **Cause.** The mark that the append has counted is with the first record. The overwriting put does not name it, since the item was saved by the time that it was made.
 
-**Open.** No fix was tried. Such a put could name the sums of all the record's open problems, but the store does not know which of those a downloaded value has.
+**Fix.** A put that saw a record before a restore, and finds none, is [parked](../park-after-restore.md). So is such a delete, which used to pass for saved.
+
+**Test.** `TestEditBehindAMoveThatARestoreUndoesNeitherMakesARecordNorPassesForSaved`.

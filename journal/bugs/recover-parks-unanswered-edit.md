@@ -6,7 +6,7 @@
 
 **Cause.** [Only a receipt's position](../mended-edits.md) tells whether the record holds an edit. The receipts were in the part of the log that is lost. A first attempt at the new cluster counts as unanswered too.
 
-**Open.** This is the safe refusal. None of these was built:
+This is the safe refusal. None of these was built:
 
 | Option | Against |
 |---|---|
@@ -14,3 +14,5 @@
 | The leader remembers each record's last calls, and a move takes them along | It costs every upload, and a node's death, which begins the gap, also ends that memory |
 | A move reads them from the history while a replica is behind | The history has no call ids, and each move would decode the log of the whole outage |
 | Mark each edit on its record while a replica is behind | The first seconds, before that is noticed, leave every later edit in doubt |
+
+Since 0.7.0 it is the rule: a call on a record that has moved since may be [parked](../park-after-restore.md).

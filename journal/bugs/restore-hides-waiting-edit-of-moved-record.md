@@ -6,4 +6,6 @@
 
 **Cause.** The restored cluster has no trail between the two regions.
 
-**Open.** No fix was built. Nothing tells the north's record from [another with its id](../record-identity.md), so to show or apply the add there would be a guess. The add stays in `Unsaved`, and ends as a problem with its values.
+**Fix.** Nothing tells the north's record from [another with its id](../record-identity.md), so the sync that shows it has the add [parked](../park-after-restore.md). The office gets it when Ben syncs.
+
+**Test.** `TestAbsentUsersEditIsParkedOnceItsRecordShowsElsewhereWithoutIt`.

@@ -1,6 +1,6 @@
 # An edit of a lost record reaches another that moves after the restore
 
-**Found by** a developer (a model), as what is left of [another bug](restore-brings-back-stranger.md). **Open.**
+**Found by** a developer (a model), as what is left of [another bug](restore-brings-back-stranger.md).
 
 **How it shows.** A restore loses a record. Another with its id then moves in, and gets the first one's edits. Or the first had been put in a deleted one's place, and that one is back and moves out, or has done so in the backup of a second restore.
 
@@ -12,3 +12,7 @@
 Refusing only the arrivals after `tablets release` was not built. It would fail the edits of every order that the office reassigns again a little late.
 
 The fix of the other bug also knows nothing of redirects that 0.5.0 left, nor of more than a table's last 1,024 successors.
+
+**Fix.** 0.7.0 refuses both: the call is [parked](../park-after-restore.md), and the office decides. The same rule ends `overwrite-behind-undone-move-doubles-retry`, `restore-hides-waiting-edit-of-moved-record` and `restore-stories-disagree`.
+
+**Test.** `TestEditOfALostRecordDoesNotReachAStrangerThatMovesAfterTheRestore`, and the three stories of `restore-lets-stranger-move-in`.

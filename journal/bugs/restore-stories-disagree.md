@@ -1,6 +1,6 @@
 # Some stories with restores disagree with the model
 
-**Found by** the random stories. **Open.** No fix was tried. None loses a value, and all but the last take two restores.
+**Found by** the random stories. None loses a value, and all but the last take two restores.
 
 | Seed | Story | What happens |
 |---|---|---|
@@ -9,3 +9,5 @@
 | 8068485 | `put-conflicts-after-second-restore` | A put expects what its record had in the first restored cluster |
 | 8069094 | `create-merges-after-second-restore` | A create behind a delete that found nothing merges with the record that the next restore brings back |
 | 34494 | `put-overwrites-own-sum-silently` | A put replaces a sum of its own tablet with no conflict, where the model wants one |
+
+**Fix.** The last three now agree with the model, since their records have moved or been deleted, and such calls are [parked](../park-after-restore.md). The first two only park needlessly, and come under `needless-problems`.

@@ -6,4 +6,6 @@
 
 **Cause, by reading.** Only a hand-in names the earlier calls that it must wait for. Ben's is still a queued edit, which the server lists as it rejects it, while Ana's is a hand-in that waits for her.
 
-**Open.** It was found too late, and no fix was tried.
+**Fix.** Her hand-in counts as an earlier call to its records, so his waits for her. That is needless if an ordinary rule has refused hers, which the store cannot tell.
+
+**Test.** `TestReviewKeepsTheOrderOfASharedTabletsCallsThroughASecondRestore`.

@@ -298,6 +298,9 @@ func (r *run) tryCall(first, end int, handedIn bool) (guilty int, failure record
 	if rejection, err := r.findRepeated(first, end); rejection != nil || err != nil {
 		return first, record.Result{Rejection: rejection}, err
 	}
+	if unknown, err := r.lostSight(first, end); unknown || err != nil {
+		return first, record.Result{Rejection: errLostSight}, err
+	}
 	if draft, editor := r.seriesOf(first, end); editor != nil {
 		return first, r.applyInSeries(draft, editor, first), nil
 	}

@@ -10,7 +10,7 @@ import (
 
 // mayHaveApplied reports whether a call is listed although nothing tells whether it has applied. A first attempt leaves no mark in its record.
 func (c refusedCall) mayHaveApplied() bool {
-	if c.reason == errMayBeKept || c.GetHandedIn() && wire.InDoubt(c.Reason) {
+	if c.reason == errMayBeKept || c.reason == errLostSight || c.GetHandedIn() && wire.InDoubt(c.Reason) {
 		return true
 	}
 	// A store of a format before 4 kept no time. Its nodes listed these kinds under no id, so a review has left no trace.

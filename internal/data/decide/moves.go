@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -300,7 +301,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 		b.carryRepeats(a)
 		put(&b.moves.arrived, imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}, true)
 		err := b.noteArrival(putOf(a).machine(), record.Table{Region: m.Target, Type: m.Type}, m.Id, append(slices.Clip(a.Hops), hopOf(m, receipt.Position))...)
-		b.noteTakenIn(a)
+		err = cmp.Or(err, b.noteTakenIn(a))
 		verdict := &pb.Verdict{Move: m.Position, Position: receipt.Position}
 		if withRow && err == nil {
 			verdict.Row, err = b.applyRow(m)

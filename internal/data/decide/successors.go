@@ -39,12 +39,20 @@ func (b *Batch) noteMovedOut(m *pb.Move) {
 	}
 }
 
-func (b *Batch) noteTakenIn(a *pb.Arrival) {
+func (b *Batch) noteTakenIn(a *pb.Arrival) error {
 	n := newcomer{imprintName: imprintName{record.Table{Region: a.Move.Target, Type: a.Move.Type}, a.Move.Id}, position: b.Entry.Position, moved: true}
 	if at := slices.IndexFunc(a.Hops, func(hop *pb.Hop) bool { return hop.Source == a.Move.Target }); at >= 0 {
 		n.left = a.Hops[at].Departure
 	}
 	b.newcomers = append(b.newcomers, n)
+	if !b.leader.restored() {
+		return nil
+	}
+	end, err := b.Shard.End(n.table, n.id)
+	if n.left <= end { // otherwise it has only come back
+		b.Entry.SetCreated(n.table, n.id, b.leader.Epoch())
+	}
+	return err
 }
 
 // freedFor returns Successor.freed_at, or 0 if the record is no successor.

@@ -291,6 +291,9 @@ func (*Light) Sums() ([]Sum, error) { return nil, nil }
 // NoteCounted implements Store.
 func (*Light) NoteCounted(record.Table, []*pb.RepeatMarks) error { return nil }
 
+// ParkMisplaced implements Store.
+func (*Light) ParkMisplaced() (bool, error) { return false, nil }
+
 // NoteMended implements Store.
 func (*Light) NoteMended([]*pb.Whereabouts_Mended) error { return nil }
 

@@ -78,12 +78,16 @@ func (r *run) plan() (*plan, error) {
 	for _, u := range p.uploads {
 		uploading[u.Region] = uploading[u.Region] || u.writes()
 	}
+	asking, err := r.askAfterStrays(p)
+	if err != nil {
+		return nil, err
+	}
 	first, later := r.nextStep(func(n Need) bool { return r.due(n, o) })
 	// A live reply sends nothing for what the request leaves out or calls settled, so only a run's first request can stay open.
-	p.message.Live = r.live && later == nil && !p.backlog && !left && len(o.reoffering) == 0 && len(r.targets) == 0
+	p.message.Live = r.live && later == nil && !p.backlog && !asking && !left && len(o.reoffering) == 0 && len(r.targets) == 0
 	for _, n := range r.wanted {
 		region := n.Table.Region
-		if p.backlog || later[n.Table] || !r.due(n, o) && (!uploading[region] || o.reoffering[region] || r.refused[n.Table] != nil) {
+		if p.backlog || asking || later[n.Table] || !r.due(n, o) && (!uploading[region] || o.reoffering[region] || r.refused[n.Table] != nil) {
 			continue
 		}
 		target, known := r.target(n.Table)
@@ -97,7 +101,7 @@ func (r *run) plan() (*plan, error) {
 		table.Levels = known
 	}
 	r.nameHome(p)
-	return p, cmp.Or(r.summarize(p), r.askAfterStrays(p), r.askReached(p))
+	return p, cmp.Or(r.summarize(p), r.askReached(p))
 }
 
 // planTables plans a request that brings these tables to their heads, and does nothing else.

@@ -239,5 +239,11 @@ func (r *run) unfinished(ctx context.Context) (bool, error) {
 	if !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) {
 		return true, nil
 	}
-	return r.findStrays(false)
+	if found, err := r.findStrays(false); found || err != nil {
+		return true, err
+	}
+	if parked, err := r.device.store.ParkMisplaced(); !parked || err != nil {
+		return false, err
+	}
+	return r.unfinished(ctx)
 }

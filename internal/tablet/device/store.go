@@ -72,6 +72,9 @@ type Store interface {
 	NoteMoved(s Stray, target string) error
 	// NoteMended says which lost edits of such records a recovery has kept in them.
 	NoteMended(mended []*pb.Whereabouts_Mended) error
+	// ParkMisplaced parks the absent users' calls whose records a restore has taken back to another region, and reports whether there were any.
+	// Until their authors sync, reads would have those records without those edits.
+	ParkMisplaced() (bool, error)
 	// CaughtUp says that every table is up to date and every stray has been asked about, so no record is still on its way.
 	CaughtUp() error
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.

@@ -38,15 +38,17 @@ func (r *run) findStrays(ahead bool) (bool, error) {
 	return r.takeUpKept()
 }
 
-func (r *run) askAfterStrays(p *plan) (err error) {
+// askAfterStrays reports whether the tables have to wait for more questions than one request takes.
+func (r *run) askAfterStrays(p *plan) (more bool, err error) {
 	if r.heardAt.IsZero() || r.lostSince {
 		_, err = r.findStrays(true)
-		r.lostSince = r.lostSince && len(r.strays) > 0
+		r.lostSince = (r.lostSince || r.sharesRestore()) && len(r.strays) > 0
+		more = r.lostSince && len(r.strays) == wire.MaxLocated
 	}
 	for _, s := range r.strays {
 		p.message.Locate = append(p.message.Locate, &pb.RecordRef{Region: s.Region, Type: s.Type, Id: s.ID})
 	}
-	return err
+	return more, err
 }
 
 func (x *reading) whereabouts(answer *pb.Whereabouts) error {

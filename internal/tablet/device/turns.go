@@ -12,7 +12,7 @@ import (
 //
 // Mostly that is the order of their uploads, so an upload stays behind the earlier ones that share a record with it.
 // But a call may have to wait for another user, or for a call that is now in a later upload. It then vacates its own, which goes on
-// without it, and is queued again under its old number. So does a call that follows its record to another region.
+// without it, and is queued again under its old number. So does one that was never saved, and follows its record to another region.
 //
 // A later restore may bring back a history in which the call applied in the upload that it has vacated. So that upload keeps a
 // Void in its place, and its receipt tells the two histories apart. The call waits for that receipt, and is sent only if it failed there.

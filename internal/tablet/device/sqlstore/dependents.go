@@ -14,7 +14,6 @@ import (
 // blocked is a record whose edits after a number depend on a call that has failed.
 type blocked struct {
 	device.RecordName
-	origin string // the region that the call was made for, if it has followed its record since
 	after  int64
 	edit   int64 // the one that decides. Those whose authors saw it depend on it, wherever they are
 	base   int64 // of that edit
@@ -22,7 +21,6 @@ type blocked struct {
 	stayed bool  // others are not known to have moved the record, so a move into its region brings another
 	made   bool  // only those that were made for its region: the record never came, so one that leads there is another
 	only   bool  // only those that would take the record away from another region
-	saw    bool  // only those whose authors saw a record: it is a guess that theirs is the same
 }
 
 // block notes the names under which later calls may depend on an edit that has been removed.
@@ -31,7 +29,7 @@ func (v *verdicts) block(e *editRow, parked bool) {
 	left := v.number("SELECT max(upload) FROM vacated WHERE number = ? AND upload != ?", e.number, e.upload) // below 0 for its own stand-in
 	sentBefore := e.origin != "" || reoffered || left > 0
 	again := sentBefore || left != 0
-	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, edit: e.number, base: e.base, sent: e.saved || again && !parked, only: parked}
+	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, edit: e.number, base: e.base, sent: e.saved || again && !parked, only: parked}
 	b.stayed = e.origin == "" && (e.goesTo == e.MovedTo || e.goesTo == e.Region && !v.liesBeneathMove(e))
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
@@ -39,21 +37,9 @@ func (v *verdicts) block(e *editRow, parked bool) {
 		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !sentBefore && !parked
 		v.blocked = append(v.blocked, b)
 	}
-	if e.Op != pb.Edit_MOVE && !parked && v.hasLostTrack(e) {
-		for _, region := range v.editedIn(e.name()) {
-			guess := b
-			guess.Region, guess.saw = region, true
-			v.blocked = append(v.blocked, guess)
-		}
-	}
-	if e.origin != "" && !parked {
-		// It still stands for the regions that it has been through. Only after a restore have the uploads to those waited for it.
-		for _, region := range v.sentTo(e) {
-			if e.Followed != nil || region == e.origin { // not those that have sent it back
-				b.Region, b.sent = region, reoffered
-				v.blocked = append(v.blocked, b)
-			}
-		}
+	if e.origin != "" && !parked { // it still stands for the region that it was made for. Only after a restore have the uploads there waited for it
+		b.Region, b.sent = e.origin, reoffered
+		v.blocked = append(v.blocked, b)
 	}
 }
 
@@ -85,14 +71,12 @@ func (t *tx) liesBeneathMove(e *editRow) bool {
 
 // rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
 func (v *verdicts) rejectDependents() {
-	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + ` AND (NOT ?10 OR coalesce(origin, region) = ?1)
+	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + ` AND (NOT ?9 OR coalesce(origin, region) = ?1)
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
-	const saw = "(base = ?12 OR EXISTS (SELECT 1 FROM bases b, json_each(beneath) WHERE b.number = base AND value = ?11))"
+	const saw = "(base = ?11 OR EXISTS (SELECT 1 FROM bases b, json_each(beneath) WHERE b.number = base AND value = ?10))"
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR NOT ?9) AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_drafted WHERE base IS NOT NULL AND region != ?1 AND NOT ?6 AND ` + saw + ` AND ` + waiting +
-		// Before a restore, they may have followed the record elsewhere.
-		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
+		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?7 OR ?6 OR NOT ?8) AND ` + waiting +
+		` UNION SELECT call FROM edits INDEXED BY edits_drafted WHERE base IS NOT NULL AND region != ?1 AND NOT ?6 AND ` + saw + ` AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
 	var calls []int64 // in order, so that the problems are too
 	for v.err == nil {
@@ -103,10 +87,9 @@ func (v *verdicts) rejectDependents() {
 				continue
 			}
 			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed, b.made, b.edit, b.base) {
+			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, int(pb.Edit_MOVE), b.stayed, b.made, b.edit, b.base) {
 				call := r.ColumnInt64(0)
-				saw := func(e *editRow) bool { return e.Type == b.Type && e.Id == b.ID && e.SeenPlace != nil }
-				if at, found := slices.BinarySearch(calls, call); !found && (!b.saw || slices.ContainsFunc(v.callRows(call), saw)) {
+				if at, found := slices.BinarySearch(calls, call); !found {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName
 				}
 			}
@@ -124,7 +107,7 @@ func (v *verdicts) rejectDependents() {
 // rejectDependent makes problems of a call. known says that the server has given it to the office.
 func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName, known bool) {
 	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
-	why.Listed = known || v.reviewed[[2]string{cause.Type, cause.ID}] && v.handIn(rows, false)
+	why.Listed = known || v.reviewed[[2]string{cause.Type, cause.ID}] && v.handIn(rows, "")
 	for _, e := range rows {
 		// It was still in a region that the record has left, and the later edits there were made on top of it.
 		if e.Op != opArrival && e.Type == cause.Type && e.Id == cause.ID && e.Region != cause.Region && e.origin == "" {

@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -77,11 +78,10 @@ func regionFor(edits []*pb.Edit, named string) string {
 }
 
 // handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
-func (v *verdicts) handIn(rows []*editRow, inDoubt bool) bool {
+// doubt is the code that says why it may have applied, if it may.
+func (v *verdicts) handIn(rows []*editRow, doubt string) bool {
 	first, h := rows[0], v.handInOf(rows)
-	if inDoubt {
-		h.List.Calls[0].Reason = wire.CodeSequenceReused // as for a parked call
-	}
+	h.List.Calls[0].Reason = doubt
 	for i, e := range slices.DeleteFunc(slices.Clone(rows), func(e *editRow) bool { return e.Op < 0 }) {
 		h.List.Edits[i] = v.withSource(e, e.Edit.Edit)
 	}
@@ -135,11 +135,16 @@ func (v *verdicts) retainListed(rows []*editRow, outcome func(*editRow) *pb.Outc
 
 // listedByServer reports whether a call that starts at this edit has failed for good, by the server's word and not only the store's.
 func (t *tx) listedByServer(call int64) bool {
-	var list pb.EditList
-	for r := range t.rows("SELECT edits FROM hand_ins WHERE call = ?", call) {
-		r.message(0, &list)
-	}
+	list := t.handInList(call)
 	return len(list.Calls) > 0 && list.Calls[0].Reason != "" && list.Calls[0].Reason != wire.CodeSequenceReused
+}
+
+func (t *tx) handInList(call int64) *pb.EditList {
+	list := new(pb.EditList)
+	for r := range t.rows("SELECT edits FROM hand_ins WHERE call = ?", call) {
+		r.message(0, list)
+	}
+	return list
 }
 
 // reasonOf returns the code that a call has failed with, or "" if it only depends on another.
@@ -161,11 +166,21 @@ func (t *tx) handInAgain() {
 	})
 }
 
-// dropHandIns is for calls that a restore has brought back, or let another copy of the store save.
-func (t *tx) dropHandIns(applied map[int64]bool) {
-	for call, did := range applied {
-		if did {
-			t.exec("DELETE FROM hand_ins WHERE call = ?", call)
+// doubtHandIns is for calls that a restore has brought back, or let another copy of the store save. The office is not given one that
+// has applied, until the next restore. It is given one that only may have, unless the other copy has it without any restore, and so sees to it.
+func (v *verdicts) doubtHandIns(calls map[int64]bool, parked int) {
+	for _, call := range slices.Sorted(maps.Keys(calls)) {
+		switch {
+		case !calls[call]:
+		case parked == parkedPlainly:
+			v.exec("UPDATE hand_ins SET retained = 1 WHERE call = ?", call)
+		case v.answered.Upload == nil || !v.answered.Upload.Outlived():
+			v.exec("DELETE FROM hand_ins WHERE call = ?", call)
+		default:
+			if list := v.handInList(call); len(list.Calls) > 0 {
+				list.Calls[0].Reason = wire.CodeSequenceReused
+				v.exec("UPDATE hand_ins SET edits = ? WHERE call = ?", list, call)
+			}
 		}
 	}
 }

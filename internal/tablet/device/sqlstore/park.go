@@ -14,6 +14,7 @@ import (
 func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 	var dependents []int64
 	for {
+		v.handInSaved(rows, why)
 		for _, e := range rows {
 			v.sightBehindParked(e)
 			v.remove(e, true)

@@ -49,9 +49,7 @@ func (t *tx) keepOverwritten(e *editRow, c *pb.Conflict) {
 
 // tellSendings has an upload's edits say what the ended epochs did. Their overwritten values may fill it to a half.
 func (t *tx) tellSendings(rows []*editRow) {
-	var last int64
-	t.setting(endedSetting, &last)
-	room := wire.MaxUploadSize / 2
+	last, room := t.lastOfEnded(), wire.MaxUploadSize/2
 	for _, e := range rows {
 		if e.number <= last {
 			e.Sent = t.sendings(e)
@@ -83,9 +81,12 @@ func (s *Store) NoteMended(mended []*pb.Whereabouts_Mended) error {
 	})
 }
 
-// noteKept has reads take this epoch's copy to hold an edit, unless they still show an older one that does not.
+// noteKept has reads take this epoch's copy to hold an edit. While they still show an older one that does not, only an add can say so, and needs to.
 func (t *tx) noteKept(e *editRow) {
 	if group, covered := t.overlayState.groups(e.table()).Covering(e.key); covered && group.Epoch < t.epoch() && !e.heldBy(group) {
+		if e.accumulates() {
+			t.noteApplied(e, 0)
+		}
 		return
 	}
 	t.setHeldIn(e, t.epoch())

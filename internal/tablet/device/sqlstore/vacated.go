@@ -22,6 +22,8 @@ const (
 	appliedElsewhere = "EXISTS (" + vacatedUploads + " AND applied AND retained)"
 	// mayHaveAppliedIn is an upload that an edit has vacated, until it is known whether the edit has applied there.
 	mayHaveAppliedIn = "(" + vacatedUploads + " AND NOT retained)"
+	// isOutlived is device.Upload.Outlived for a row of "uploads".
+	isOutlived = "(description ->> '$.Reoffered' OR description ->> '$.Unanswered')"
 	// inUpload selects the edits that stand or fall with an upload.
 	inUpload = "upload = ? AND NOT " + appliedElsewhere
 )
@@ -63,6 +65,25 @@ func (t *tx) turns() (turns []device.Turn) {
 			turn.Records = append(turn.Records, name)
 		}
 	}
+	turns = append(turns, t.refusedTurns()...)
+	slices.SortFunc(turns, func(a, b device.Turn) int { return cmp.Compare(a.Call, b.Call) })
+	return turns
+}
+
+// refusedTurns returns the absent users' saved calls that went to the office after an earlier restore, while this one's list may lack them.
+// The operator may have the later calls listed too, and a review goes by the order of the list.
+func (t *tx) refusedTurns() (turns []device.Turn) {
+	const query = `SELECT h.call, author, region, upload FROM hand_ins h CROSS JOIN vacated v ON v.number = h.call CROSS JOIN uploads u ON u.number = upload
+		WHERE h.retained = 0 AND u.retained = 0 AND author != ? AND NOT ` + failedFirst
+	for r := range t.rows(query, t.user) {
+		turn := device.Turn{Call: r.ColumnInt64(0), Author: r.ColumnText(1), Displaced: true, Awaits: record.Sequence(r.unsigned(3))}
+		if list := t.handInList(turn.Call); len(list.Calls) > 0 && list.Calls[0].Reason == record.CodeRule {
+			for _, e := range list.Edits {
+				turn.Records = append(turn.Records, Edit{r.ColumnText(2), e}.name())
+			}
+			turns = append(turns, turn)
+		}
+	}
 	return turns
 }
 
@@ -79,7 +100,7 @@ func (t *tx) noteLeft(e *editRow, failed bool) {
 func (t *tx) hasOutlived(upload record.Sequence) bool {
 	outlived, known := t.outlived[upload]
 	if !known {
-		outlived = t.number("SELECT 1 FROM uploads WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')", upload) == 1
+		outlived = t.number("SELECT 1 FROM uploads WHERE number = ? AND "+isOutlived, upload) == 1
 		t.outlived[upload] = outlived
 	}
 	return outlived
@@ -266,10 +287,10 @@ func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 
 // correctProblems parks the problems of calls that failed, and that a restore has brought back or let another copy of the store save.
 func (v *verdicts) correctProblems(applied map[int64]bool, parked int) {
-	v.dropHandIns(applied)
+	v.doubtHandIns(applied, parked)
 	defer v.unshelveWithdrawn(applied)
 	for _, p := range v.problems() {
-		if applied[p.Call] && device.Failed(p.Outcome) && !v.refusedByPostgres(p.Call) {
+		if applied[p.Call] && p.Outcome.Rejection.GetCode() != record.CodeOutcomeUnknown && device.Failed(p.Outcome) && !v.refusedByPostgres(p.Call) {
 			why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}
 			if u := v.answered.Upload; v.answered.Parked || u != nil && slices.Contains(u.FailedFirst, p.Call) {
 				why.Rejection.Message = "the edit failed, but another copy of this store may have saved it"

@@ -156,6 +156,8 @@ func (v *verdicts) takeBack(f failedCall) {
 		v.park(rows, &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store has taken the edit out of its upload, and may have saved it since"})
 	case slices.ContainsFunc(rows, func(e *editRow) bool { return f.outcome(e).Rejection.GetCode() == record.CodeOutOfTurn }):
 		v.putBack(rows)
+	case v.failsInDoubt(rows, f):
+		v.parkOffered(rows, f, known)
 	case slices.ContainsFunc(rows, func(e *editRow) bool { return f.outcome(e).Rejection.GetCode() == record.CodeRepeated }):
 		v.rejectRepeated(rows, f.outcome)
 	case target == "" && (at < 0 || f.outcome(rows[at]).Conflict.GetCode() != record.ConflictDeleted):
@@ -168,7 +170,11 @@ func (v *verdicts) takeBack(f failedCall) {
 			c := f.outcome(e).Conflict
 			return c.GetCode() == record.ConflictMoved && c.MovedTo == ""
 		}
-		if stranded && v.handIn(rows, slices.ContainsFunc(rows, untold)) {
+		doubt := ""
+		if slices.ContainsFunc(rows, untold) {
+			doubt = wire.CodeSequenceReused // as for a parked call
+		}
+		if stranded && v.handIn(rows, doubt) {
 			for _, o := range f.outcomes {
 				o.Listed = true
 			}

@@ -4,5 +4,5 @@ office move x B
 put x
 sync
 put x overwriting
-restore 1 # trigger
+restore 1
 retry 1

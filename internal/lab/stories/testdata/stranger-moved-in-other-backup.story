@@ -8,4 +8,4 @@ sync
 office create x
 sync
 append x log=v11
-restore 2 # trigger
+restore 2

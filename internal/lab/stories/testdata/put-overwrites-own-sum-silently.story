@@ -4,5 +4,5 @@ put x; put y
 add x n=1800
 sync
 put x
-restore 1 # trigger
+restore 1
 office move x B

@@ -4,8 +4,8 @@ backup 2
 patch y -b; delete y
 create y
 sync
-restore 1 # trigger
+restore 1
 office delete y
 sync
 user ana
-restore 2 # trigger
+restore 2
