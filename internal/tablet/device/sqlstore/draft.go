@@ -84,29 +84,17 @@ func (e *editRow) draft(seen *editing) {
 	e.decides = e.decides || record.IsPremise(d)
 }
 
-// expect changes only what an edit claims to have seen, and reports whether it has.
-func (e *editRow) expect(seen *editing) bool {
-	before, outline := proto.CloneOf(e.Edit.Edit), e.outline
-	e.outline = seen.outlineOf(e)
-	if e.Op == pb.Edit_PATCH || e.accumulates() {
-		seen.noteSeen(e.Edit.Edit)
-	}
-	return !proto.Equal(before, e.Edit.Edit) || !slices.Equal(outline, e.outline)
-}
-
 // drafts is what redraft has found.
 type drafts struct {
 	needed map[int64]bool          // the edits that a draft may yet be made from, so that they must not settle
 	moved  map[int64]record.Record // by arrival, the record as the author of an unsent move saw it
 }
 
-// redraft brings the drafts of the unsent edits up to date. Given an upload in which an edit has failed, it also corrects what the saved
-// ones there expect to replace: the server has seen through the failure, but a restored one will not be sent that edit.
-func (h *history) redraft(failedIn record.Sequence) drafts {
-	behindFailure := func(e *editRow) bool { return e.saved && e.upload == failedIn && failedIn != 0 }
+// redraft brings the drafts of the unsent edits up to date.
+func (h *history) redraft() drafts {
 	d, last := drafts{map[int64]bool{}, map[int64]record.Record{}}, map[int64]*editRow{}
 	for _, e := range h.rows {
-		if e.base != 0 && (!e.saved || behindFailure(e)) { // one that is sealed may yet follow its record
+		if e.base != 0 && !e.saved { // one that is sealed may yet follow its record
 			last[e.base] = e
 		}
 	}
@@ -140,9 +128,6 @@ func (h *history) redraft(failedIn record.Sequence) drafts {
 					taken.note(&old, e)
 					h.rewrite(e)
 				}
-			}
-			if e.base == number && behindFailure(e) && e.expect(&seen) {
-				h.rewrite(e)
 			}
 			if e.base != number {
 				unshown = append(unshown, taken.unshown(e, &seen)...)

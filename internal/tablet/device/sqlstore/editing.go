@@ -8,9 +8,8 @@ import (
 
 // editing is a record that edits are laid over. A run of edits to its fields takes time in proportion to the edits, not to the record.
 type editing struct {
-	whole  record.Record       // out of date while there is an editor
-	editor *record.Editor      // during such a run
-	lists  map[string]longList // during a run of appends
+	whole  record.Record  // out of date while there is an editor
+	editor *record.Editor // during such a run
 	copies []copied
 }
 
@@ -30,7 +29,7 @@ func (r *editing) record() record.Record {
 	return r.whole
 }
 
-func (r *editing) set(whole record.Record) { r.whole, r.editor, r.lists = whole, nil, nil }
+func (r *editing) set(whole record.Record) { r.whole, r.editor = whole, nil }
 
 func (r *editing) fields() *record.Editor {
 	if r.editor == nil {
@@ -41,9 +40,6 @@ func (r *editing) fields() *record.Editor {
 
 // apply returns the edit's rejection, if it has one.
 func (r *editing) apply(e *pb.Edit) *pb.Error {
-	if e.Op != pb.Edit_APPEND {
-		r.lists = nil
-	}
 	if r.exists() && record.EditsFields(e) {
 		return r.fields().Apply(e, record.Policy{}).Rejection
 	}

@@ -87,7 +87,7 @@ func (t *tx) settle(e *editRow) {
 	t.exec("DELETE FROM edits WHERE number = ? AND (op = ? OR upload IS NULL AND NOT EXISTS ("+vacatedUploads+" AND applied))", e.number, int(opArrival))
 	t.exec("UPDATE edits SET settled = 1, base = NULL WHERE number = ?", e.number)
 	if e.asked != nil {
-		t.exec("UPDATE edit_values SET asked = ? WHERE number = ?", t.leftToEarlier(e), e.number)
+		t.exec("UPDATE edit_values SET asked = ? WHERE number = ?", &pb.Edit{Op: pb.Edit_PATCH}, e.number)
 	}
 }
 

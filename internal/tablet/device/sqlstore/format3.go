@@ -142,7 +142,6 @@ func (t *tx) unqueueProblems() {
 
 // findBases gives a record's last edits what lies beneath them for their base, as far back as that makes the drafts which they have.
 // All before those stay frozen, since an edit that has a base counts as unseen by a later one whose base does not list it.
-// Each that fits gets its outline.
 func (t *tx) findBases(pins map[device.RecordName]record.Record) {
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE " + isUnanswered) {
 		v := t.history(name).overlay(nil).views[name.Region]
@@ -154,16 +153,17 @@ func (t *tx) findBases(pins map[device.RecordName]record.Record) {
 			if e == open[0] {
 				b.Record = seen.record()
 			}
-			if e.saved || e.heldIn != 0 || !e.draftedFrom(&seen) {
-				open = v.laid[i+1:]
-			} else {
+			fits := !e.saved && e.heldIn == 0 && e.draftedFrom(&seen)
+			if fits {
 				e.outline = seen.outlineOf(e)
+			} else {
+				open = v.laid[i+1:]
 			}
-			totals.note(e, &seen)
+			totals.note(e, &seen, fits)
 			seen.lay(e.Edit.Edit)
 		}
 		for _, e := range v.laid {
-			if e.outline != nil {
+			if e.outline != nil || e.accumulates() {
 				t.rewrite(e)
 			}
 		}
@@ -178,7 +178,7 @@ func (t *tx) findBases(pins map[device.RecordName]record.Record) {
 // saw it, so they claim it only if a later patch has seen their sum.
 type likelyTotals map[string]map[*pb.Field]uint64
 
-func (l likelyTotals) note(e *editRow, seen *editing) {
+func (l likelyTotals) note(e *editRow, seen *editing, fits bool) {
 	if e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE {
 		clear(l)
 	}
@@ -190,7 +190,7 @@ func (l likelyTotals) note(e *editRow, seen *editing) {
 				}
 			}
 			delete(l, f.Name)
-		} else if f.Seen == nil && e.outline != nil {
+		} else if f.Seen == nil && fits {
 			if l[f.Name] == nil {
 				l[f.Name] = map[*pb.Field]uint64{}
 			}

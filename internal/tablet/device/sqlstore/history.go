@@ -81,15 +81,6 @@ func in(name device.RecordName, region string) device.RecordName {
 	return name
 }
 
-// sentTo returns the regions that an edit is known to have been sent to before it followed its record.
-func (t *tx) sentTo(e *editRow) []string {
-	regions := []string{e.origin}
-	for r := range t.rows("SELECT description ->> '$.Region' FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = ?", e.number) {
-		regions = append(regions, r.ColumnText(0))
-	}
-	return regions
-}
-
 // trail is the edits of one record from some moment on.
 type trail struct {
 	edits []*editRow

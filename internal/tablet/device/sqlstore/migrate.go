@@ -6,6 +6,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // migrate turns a store of an earlier format into one of today's. The tables get today's shape first, so that the mends can use today's code.
@@ -25,7 +26,14 @@ func (t *tx) migrate(version int64) {
 	if version < 5 {
 		t.mendAsFormat5()
 	}
+	t.trimOutlines()
 	t.script(fmt.Sprint("PRAGMA user_version = ", format))
+}
+
+// trimOutlines drops what the formats before 6 kept of others' numbers and lists, to draft a frozen edit again.
+func (t *tx) trimOutlines() {
+	t.exec("UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number IN (SELECT number FROM edits WHERE op NOT IN (?, ?, ?))",
+		int(opArrival), int(pb.Edit_PUT), int(pb.Edit_DELETE))
 }
 
 // reshapeAsFormat5 must allow for a store of format 1, whose queue's tables have just been made anew.

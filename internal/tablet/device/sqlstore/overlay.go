@@ -91,7 +91,7 @@ func (t *tx) recompute(name device.RecordName) {
 	h := t.history(name)
 	h.endPins()
 	h.endTransits()
-	drafts := h.redraft(0)
+	drafts := h.redraft()
 	o := h.overlay(drafts.moved)
 	for arrival, moved := range o.moved {
 		t.setMoving(arrival, moved)

@@ -30,8 +30,8 @@ CREATE INDEX edits_going ON edits (goes_to, type, id) WHERE goes_to IS NOT NULL;
 CREATE TABLE edit_values (
   number INTEGER PRIMARY KEY,
   edit BLOB NOT NULL, -- its draft: what the app made, with what it expects to replace
-  asked BLOB, -- the put that the app made, if the draft is a patch. Once it has settled, a patch of the fields that earlier edits set for it
-  moving BLOB, -- of an arrival: the record's body. Of another edit: its outline; see outline.go
+  asked BLOB, -- the put that the app made, if the draft is a patch. Once it has settled, an empty patch
+  moving BLOB, -- of an arrival: the record's body. Of a put or a delete: its outline; see outline.go
   moving_through INTEGER, -- the last edit that is in that body already, if any is
   tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );

@@ -161,23 +161,3 @@ func (t *tx) keepShared(upload record.Sequence) {
 		}
 	}
 }
-
-// vacateEarly is for an upload whose edits have changed before it is offered to a restored cluster. The calls that now have to wait leave it.
-func (v *verdicts) vacateEarly(upload record.Sequence) {
-	if !v.hasOutlived(upload) {
-		return
-	}
-	rows := v.edits("upload = ?", upload)
-	_, early := share(rows)
-	left, calls := map[device.RecordName]bool{}, map[int64]bool{}
-	for _, e := range rows {
-		if calls[e.call] || !early[e.number] && !left[e.name()] {
-			continue
-		}
-		for _, each := range v.callRows(e.call) {
-			left[each.name()] = true
-		}
-		calls[e.call] = true
-		v.vacateCall(e.call)
-	}
-}

@@ -36,7 +36,7 @@ func (t *tx) putOff(name device.RecordName) bool {
 	if t.spared == nil || t.number("SELECT 1 FROM late WHERE type = ? AND id = ?", name.Type, name.ID) == 1 {
 		return false
 	}
-	t.history(name).redraft(0)
+	t.history(name).redraft()
 	t.exec("INSERT OR IGNORE INTO settings VALUES (?, 'true')", undrawnSetting)
 	t.undrawn[name], t.spared[name] = true, true
 	return true
