@@ -20,13 +20,13 @@ A call applies where it was saved, or is parked as `outcome_unknown` and listed 
 | Park every call that fails after a restore, saved or not | Not taken. A tablet learns of a restore from a request that carries its newest calls, so those would all lose their true reasons, and could not follow a move that the backup has |
 | Park every later call that shares an id with a parked one, and so on | Taken at first. The checker's plain jobs were then parked behind an unrelated claim that had failed, and the load below parked 58% to 60% of its calls. Now only a put follows on an id that the parked call has neither missed nor decided on |
 | Abort every frozen put behind a failed edit, and adjust no claim | 10 of 1,200 stories and 15 kept scripts failed, most of them with no restore. `frozen.go` had about 130 lines |
-| **Keep the plain part of that adjustment, and drop the arithmetic on sums and lists** | 1 of 1,200 stories and 3 scripts meet a needless conflict. `frozen.go` and `outline.go` went from 534 lines to about 290 |
+| **Keep the plain part of that adjustment, and drop the arithmetic on sums and lists** | 1 of 1,200 stories and 3 scripts meet a needless conflict. `frozen.go` and `outline.go` went from 534 lines to 281 |
 | Also park a call that a second restore shows to have applied in an upload which it had left | It saves about 60 lines. But 4 of 1,200 stories then parked saved calls on records that had never moved, so it was taken back |
 | Also park such a call's retry, and never skip it | About 45 lines. A retry then showed twice on the old copy, so it was taken back |
 | Drop the overlay's three rules for a call that had followed its record before the restore | Each has a script that then shows a wrong record while the call's author is absent. Taken back |
 | Have an ordinary upload name the hand-ins that it overtakes | Nodes of 0.6.0 refuse that for an upload of several calls. The later calls wait instead |
 
-**The wrong guess was that the rule would make 1,373 lines dead.** It made about 350 dead, and took about 250 of its own. The rest serves promises that stay:
+**The wrong guess was that the rule would make 1,373 lines dead.** `sqlstore` lost 426 lines, and gained 320 for the rule and for five other bugs of restores. The rest serves promises that stay:
 
 - On a shared tablet a call has to leave its upload to wait for an absent user, and must still apply once through a second restore. That is `vacated.go` and `device/turns.go`.
 - Copies of a store use the same table for their stand-ins, and `retried.go` and `lostparts.go` make a retried add count once.
@@ -43,6 +43,15 @@ A call applies where it was saved, or is parked as `outcome_unknown` and listed 
 | The same, three runs with two restores and about 200 moves each | 58% to 60% |
 
 That load moves a few dozen records many times a minute, and most of its parked calls only follow another. A fleet with a continuous backup loses 90 s of moves. But a move between the restore and a tablet's return parks its edits too, so the office has to review after every restore.
+
+Four older cases demanded that a call follow its record. These tests replace them, and demand that it is parked, listed once, and counts once when the office applies it.
+
+| Case | Test |
+|---|---|
+| `recover-fails-move-that-it-kept` | `TestAnAddBehindAMoveThatRecoverHasKeptIsParkedIfItsRecordMovesOn` |
+| `restore-reorders-edits-of-moved-record` | `TestEditsOfARecordThatOthersMoveKeepTheirOrderAfterRestores` |
+| `second-restore-doubles-edit` | `TestAnEditThatOneRestoreHasParkedIsNotDoubledByTheNext` |
+| `large-edit-stops-tablet-after-restore` | `TestALargeCallThatHasLeftARegionAndComeBackIsOfferedAgain`, in which the record returns before the backup, so that the call applies |
 
 ## The recorded recoveries
 

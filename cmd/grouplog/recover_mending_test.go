@@ -43,6 +43,26 @@ $ office patch $current orders 1 '{"status":"open"}' && office patch $current or
 ` + show + "$ as ana sync &> /dev/null && as ana problems\n" + show)
 }
 
+func TestAnAddBehindAMoveThatRecoverHasKeptIsParkedIfItsRecordMovesOn(t *testing.T) {
+	o, names := newLopsidedOutage(t)
+	names += `$ ana() { grouplog device --profile ana.json --store ana.db "$@"; }` + "\n"
+	o.Run(names + `$ grouplog token issue ana --read '*/*' --write '*/*' --out ana.json && office put $current orders 1 '{"hours":10}'
+$ ana sync $current/orders $behind/orders &> /dev/null && office list $current orders --server ` + o.Addrs()[3] + "\n")
+	o.must(o.Stop(3))
+	o.Run(names + `$ ana move $current orders 1 $behind && ana add $behind orders 1 hours=5 && ana sync &> /dev/null
+$ office list $current orders --server ` + o.Addrs()[2] + "\n")
+	o.loseFirstSite()
+	o.Run(names + `$ export GROUPLOG_PROFILE=recovered/operator.json && office move $behind orders 1 elsewhere && ana sync --server ` + o.Addrs()[2] + ` &> /dev/null
+$ ana problems | grep -o '"code":"[^"]*"' && grouplog office refused --json | grep -c may_have_applied
+"code":"outcome_unknown"
+1
+$ grouplog office get elsewhere orders 1
+1    {"hours":10}
+$ grouplog office refused apply $behind $(grouplog office refused --json | grep -o '"id": *"[^"]*' | head -1 | cut -d'"' -f4) --force > /dev/null && grouplog office get elsewhere orders 1
+1    {"hours":15}
+`)
+}
+
 // The catalog's shards go by the photos' hashes, so some of them miss the move.
 func TestAMovedRecordKeepsItsPhotosThroughRecover(t *testing.T) {
 	o, names := newLopsidedOutage(t)
