@@ -6,6 +6,6 @@ office patch x a=o1
 sync until receipt 1
 cut
 retry 1
-sync until receipt 1
+sync until receipt 2
 cut
 retry 1
