@@ -221,15 +221,19 @@ var queueStories = map[string]func(a *app){
 	},
 	"vacated, and then applied in the upload that it left": func(a *app) {
 		before := a.site.BackUp()
-		after := a.apply(addHours(1)).sync().site.BackUp()
-		a.on(before()).officeMovesPump().sync().upgrade("vacated WHERE NOT applied")
-		a.on(after()).ends("north/pump synced hours=11 power=off; " + openValve)
+		after := a.apply(addHours(1)).sync().as("ben").apply(addHours(100)).sync().site.BackUp()
+		a.on(before()).sync()
+		if a.release == "0.4.0" { // it lists such a call as unsent, though a backup may hold it
+			a.last.Queue = strings.Replace(a.last.Queue, `"sent":false`, `"sent":true`, 1)
+		}
+		a.upgrade("vacated WHERE NOT applied")
+		a.on(after()).ends("north/pump synced hours=111 power=off; " + openValve)
 	},
 	"applied elsewhere": func(a *app) {
 		before := a.site.BackUp()
-		after := a.apply(addHours(1)).sync().site.BackUp()
-		a.on(before()).officeMovesPump().sync().on(after()).sync().upgrade("vacated WHERE applied")
-		a.on(before()).ends("north/pump synced hours=11 power=off; " + openValve)
+		after := a.apply(addHours(1)).sync().as("ben").apply(addHours(100)).sync().site.BackUp()
+		a.on(before()).sync().on(after()).sync().upgrade("vacated WHERE applied")
+		a.on(before()).as("ana").sync().as("ben").ends("north/pump synced hours=111 power=off; " + openValve)
 	},
 	"being handed in, until the order is withdrawn": func(a *app) {
 		a.handsIn(requestLost).command("reinstate").officeSets("valve", "flow", `"open"`)
