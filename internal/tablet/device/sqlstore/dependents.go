@@ -107,7 +107,7 @@ func (v *verdicts) rejectDependents() {
 // rejectDependent makes problems of a call. known says that the server has given it to the office.
 func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName, known bool) {
 	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
-	why.Listed = known || v.reviewed[[2]string{cause.Type, cause.ID}] && v.handIn(rows, "")
+	why.Listed = known || len(rows) > 0 && (v.reviewed[[2]string{cause.Type, cause.ID}] || v.wasSaved(rows[0])) && v.handIn(rows, "")
 	for _, e := range rows {
 		// It was still in a region that the record has left, and the later edits there were made on top of it.
 		if e.Op != opArrival && e.Type == cause.Type && e.Id == cause.ID && e.Region != cause.Region && e.origin == "" {
