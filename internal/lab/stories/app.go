@@ -122,7 +122,7 @@ func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
 		case e.form != nil && e.op == client.OpMove && records[e.id][e.to].exists():
 			refusals = append(refusals, unclear)
 		case e.form != nil:
-			refusals = append(refusals, e.catchUp(t.whole)...)
+			refusals = append(refusals, e.catchUp(t.whole, e.form.restoresHeard < p.model.restores)...)
 		case !e.seen.exists() && e.op != client.OpPut && e.op != client.OpDelete:
 			refusals = append(refusals, notFound)
 		case !e.meets(e.seen):

@@ -178,7 +178,7 @@ func (f *form) knows(s slot, value string) bool {
 
 // catchUp brings an edit up to the record as it is shown now, and returns what Apply may say to it. After a refusal the app still has the form.
 // An edit of a record that has left the tablet, or come to it, is one that was made when the form was opened.
-func (e *edit) catchUp(whole places) (refusals []string) {
+func (e *edit) catchUp(whole places, restored bool) (refusals []string) {
 	f, now := e.form, e.seen
 	if !e.meets(now) {
 		refusals = append(refusals, "precondition_failed", accepted)
@@ -201,6 +201,8 @@ func (e *edit) catchUp(whole places) (refusals []string) {
 		}
 		return refusals
 	}
+	// A restore may have brought older edits of the tablet's own back into view.
+	f.shaken = f.shaken || restored && slices.ContainsFunc(e.bases, func(b base) bool { return b.laid&(one(f.calls)-1) != 0 })
 	for s := range slots {
 		if !e.calm && now.exists() && !f.knows(s, now[s]) {
 			e.unseen |= one(int(s))

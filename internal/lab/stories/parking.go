@@ -111,7 +111,7 @@ func (m *model) mayBeFrozen(e *edit, f fates) bool {
 			return true
 		}
 	}
-	return m.restored.has(e.call.number) || f.parked != 0
+	return m.touching(m.restored&(e.call.after|one(e.call.number)), e.id) != 0 || f.parked != 0
 }
 
 // noteFrozen is for such an edit's failed forerunner. The store cannot take its part out of a sum, nor change an edit that had been saved.

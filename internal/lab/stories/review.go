@@ -118,7 +118,9 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 			}
 			for _, problem := range t.problems {
 				isConflict := func(o officeConflict) bool {
-					return o.Code == problem.Code && o.Record == problem.Edit.ID && o.Author == c.author
+					// Two copies of a store may have met different obstacles, before and after a restore.
+					other := p.copied && p.model.hasRestored() && !applies(o.Code) && c.touches(idOf(o.Record))
+					return (o.Code == problem.Code && o.Record == problem.Edit.ID || other) && o.Author == c.author
 				}
 				switch {
 				case problem.call != c.number:

@@ -227,7 +227,7 @@ func (m *model) meetsStranger(s *server, e *edit) (may, must bool) {
 		elsewhere := func(who identity) bool { return v.find(who) != anywhere && v.find(who) != e.region }
 		moved = moved || elsewhere(owner)
 		// A restore may have taken the edit's record away again, and brought back the one whose id it had taken.
-		succeeded = succeeded || m.hasRestored() && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner && v.cells[e.region].identity == b.who && elsewhere(b.who) })
+		succeeded = succeeded || e.call.restoresHeard < m.restores && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner && v.cells[e.region].identity == b.who && elsewhere(b.who) })
 	}
 	may = moved && e.seen.exists() && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner })
 	unsure := func(b base) bool { return b.who == owner || m.isOwn(s, e, b, owner) }
