@@ -62,7 +62,7 @@ func (r *run) lostSightOf(e *pb.Edit) (bool, error) {
 		return where != store.Location{} && max(created, 1) != e.SeenIn, nil
 	case where == store.Location{}:
 		return !store.EndedSince(end, e), nil
-	case created > e.SeenIn && (end.Epoch > e.SeenIn || arrival.Position > end.Position): // it has replaced another, or has moved in
+	case created > e.SeenIn && (end.Position != 0 || arrival.Position != 0): // it has replaced another, or has moved in
 		return true, nil
 	case created < e.SeenIn && arrival.Position > end.Position && arrival.Mover != r.u.machine(): // a tablet makes its own moves again
 		if may, err := r.mayLackEpoch(e.SeenIn); may || err != nil { // then that epoch may have lacked the move
