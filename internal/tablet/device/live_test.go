@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -146,8 +147,36 @@ func TestAmendmentsRaceWithChangesAndRegrouping(t *testing.T) {
 			t.Errorf("a round before the turn was taken for an answer: %v", cause)
 		}
 	}
+	var stalled sync.Mutex
+	var slow atomic.Bool
+	var slowCommits atomic.Int32
+	config.Observer.Commit = func(*device.Commit) {
+		stalled.Lock()
+		defer stalled.Unlock()
+		if slow.Load() {
+			slowCommits.Add(1)
+			time.Sleep(300 * time.Millisecond)
+		}
+	}
+	config.Observer.Receipt = func(*device.Upload, *pb.Receipt) { slow.Store(false) }
 	tab := newTablet(t, config, orders)
 	tab.goLive()
+	tab.settle(site)
+
+	// A slow tablet has many rounds to read before its turn comes. Its edit waits for three seconds' worth of them.
+	stalled.Lock()
+	for range 60 {
+		site.Write("north", change())
+		time.Sleep(50 * time.Millisecond) // so that each is a round of its own
+	}
+	slow.Store(true)
+	tab.save("north", change())
+	stalled.Unlock()
+	tab.settle(site)
+	if n := slowCommits.Load(); n > 20 {
+		t.Errorf("an edit has waited for %d earlier rounds", n)
+	}
+
 	ctx, stop := context.WithCancel(site.Ctx)
 	var office sync.WaitGroup
 	defer office.Wait()
