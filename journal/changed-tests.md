@@ -256,7 +256,7 @@ The same model broke each mended check's subject, on f9e325de unless a row says 
 | `TestTheTopLineTellsOfRefusalsAndRestarts` | Every node has a false notice | Fails |
 | `TestARecordOutranksADeleteThatTheMetaShardMissed` | Revisions ignore the reserved range, on 5d4fd442 | Fails, in both halves |
 | | A delete may pass its reservation's end; the offset never moves, both on 5d4fd442 | **Passes** with each. On f9e325de the first failed in its set-up, where none of eight deletes committed. That was not traced, and 23 sound runs pass on 5d4fd442 |
-| `TestAmendmentsRaceWithChangesAndRegrouping` | No `turnPatience`, the fix of 618d79dc | **Passes,** three times of three |
+| `TestAmendmentsRaceWithChangesAndRegrouping` | No `turnPatience`, the fix of 618d79dc | **Passes,** three times of three. In 0.7.0 its tablet falls 60 rounds behind, and it fails |
 | The open bugs' scripts | One that passes, on 373674ce | Fails |
 | The tests of buckets and of viewers | The settings show the secret key | **Pass** |
 

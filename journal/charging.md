@@ -58,16 +58,16 @@ An upload that finds no memory is rolled back and waits. The rollback had only s
 
 ## Cost
 
-Server CPU, before and after this change alone, run alternately on three cores of a machine whose load was over 60. A reconnect cost 3% more on average, which three such runs cannot tell from noise.
-The longest of the 1,200 waits, among four kills, was longer each time. That was not traced, and a trial run after the change had 0.90 s, at 8.45 ms.
+Server CPU, before and after this change alone, run alternately on three cores of a machine whose load was over 60. A reconnect cost 2% more on average, which five such runs cannot tell from noise.
+The longest of the 1,200 waits, among four kills, was longer in each of the first three pairs, so two more were run. Both sides then had long and short ones. A trial run after the change had 0.90 s, at 8.45 ms.
 
 | | Before | After |
 |---|--:|--:|
 | A put through the office, µs | 635, 575, 620 | 650, 575, 530 |
 | A patch | 588, 576, 570 | 584, 555, 519 |
 | A move | 1,015, 1,005, 940 | 855, 1,135, 1,000 |
-| A reconnect in `shift-change` at 0.01, ms | 7.69, 7.73, 7.65 | 7.48, 8.07, 8.12 |
-| Its wait at p99, s | 0.26, 0.39, 0.38 | 0.36, 0.34, 0.36 |
-| Its longest wait, s | 0.55, 0.89, 0.60 | 1.27, 1.30, 1.28 |
+| A reconnect in `shift-change` at 0.01, ms | 7.69, 7.73, 7.65, 7.83, 7.69 | 7.48, 8.07, 8.12, 8.07, 7.54 |
+| Its wait at p99, s | 0.26, 0.39, 0.38, 0.37, 0.32 | 0.36, 0.34, 0.36, 0.39, 0.36 |
+| Its longest wait, s | 0.55, 0.89, 0.60, 1.27, 0.52 | 1.27, 1.30, 1.28, 0.54, 0.51 |
 
 A job costs one more look at the nodes' conditions, and an entry one comparison. A move reads its record once more. Conflicts of over 42 KiB are read twice, and a node resolves at most five of them at a time.
