@@ -84,6 +84,21 @@ A record has one place in a region, and its id is its row's key.
 | Move a crowded row to a common place by itself | It would leave both crews, whose needs name their own places |
 | **A `place` for the related section** | Chosen. The district's crews all get those customers, which their tokens could read anyway |
 
+The setting alone left the trap open: `init` took the old configuration, and `check` passed until a second crew's order took the customer away. Now the catalog tells beforehand: the parent's join columns have no unique index, and its place depends on more than those and the region's.
+
+| For such a configuration | |
+|---|---|
+| Always refuse it | A connector that is at work could not be resynced after a failover until every app had other needs. And behind a table of assignments, one crew for each order may be the office's rule, which the case `second-crew-never-gets-shared-order` takes for granted |
+| **`init` refuses a new or changed one if the parent is published, and all others get a note** | Chosen. The case `shared-customer-leaves-first-crew` so stops at `init` as it is written, and passes with a `place` |
+
+## A function that reads a table
+
+| Option | |
+|---|---|
+| Publish the table too, and copy the type when it changes | PostgreSQL would refuse its updates if it has no key, and a busy table means copies without end |
+| Wait if the function's body names a table | A variable or a `%ROWTYPE` has that name too |
+| **If it names one, ask after each read whether the session has locked it** | Chosen. Other types pay nothing. Extensions' tables are left out, since PostGIS reads its own |
+
 ## What it costs
 
 The benchmarks of [the first design](postgres-rows.md#speed), before and after, alternately. Everything shared three cores, on a machine whose load was 20 to 55.
@@ -101,6 +116,7 @@ The look at the catalog, once a second, then took 7 ms for each table in a datab
 ## Open
 
 - PostgreSQL refuses to update a published table that has no replica identity. The connector takes such a table out of the publication within seconds, which cannot help a single transaction that drops the key and updates. Setting `REPLICA IDENTITY FULL` everywhere would, at the price of more WAL for ever.
-- Nothing tells of a changed row that a falsely immutable function reads, of a name that it builds at run time, or of a new `search_path` that picks another function of the same name. `check` finds the drift.
+- Nothing tells of a falsely immutable function that reads the clock, a setting, its type's own tables, or a name that it builds at run time. `check` finds the drift.
+- A publication that is narrowed and widened again between two looks goes unnoticed. Its row's version in the fingerprint would tell, and would have every type copied at the upgrade.
 - The age of a type's wait starts again with the process.
 - A new partition still has its whole type copied.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/grouplog/grouplog/internal/postgres/source"
 )
 
 // An error that comes of the schema says nothing about the request, so that waits until the function has been mended.
@@ -18,7 +20,7 @@ func unclearError(err error) *pgconn.PgError {
 	if !ok {
 		return nil
 	}
-	if class := failure.Code[:2]; class == "0A" || class == "3F" || class == "42" || failure.Code == "55000" {
+	if class := failure.Code[:2]; class == "0A" || class == "3F" || class == "42" || failure.Code == "55000" || failure.Code == invalidText {
 		return failure
 	}
 	return nil
@@ -26,10 +28,15 @@ func unclearError(err error) *pgconn.PgError {
 
 // refuses reports whether an unclear error is a verdict on the request.
 func refuses(failure *pgconn.PgError) bool {
+	if failure.Code == invalidText {
+		return !source.SpellsLostLabel(failure)
+	}
 	raised, rowSecurity := failure.Routine == "exec_stmt_raise", failure.Routine == "ExecWithCheckOptions"
 	badValue := failure.Code == "42601" && failure.InternalPosition == 0 // some types call one a syntax error, but point at no statement
 	return raised || rowSecurity || badValue
 }
+
+const invalidText = "22P02"
 
 // faultPause keeps a broken function from filling PostgreSQL's log, however many tablets wait for it.
 const faultPause = time.Second

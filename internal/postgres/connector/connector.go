@@ -107,6 +107,9 @@ func (c *Connector) attempt(ctx context.Context, agreed *bool, skipStream bool) 
 	if err := s.checkOwnership(s.health.Rules); err != nil {
 		return err
 	}
+	if err := s.checkSearchPath(ctx); err != nil { // it may have stood by for weeks
+		return err
+	}
 	defer c.metrics.active.Set(0)
 	if err := s.begin(ctx); err != nil {
 		return err

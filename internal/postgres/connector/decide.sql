@@ -93,7 +93,7 @@ BEGIN
     WHEN OTHERS OR assert_failure THEN
       IF left(SQLSTATE, 2) IN ('08', '40', '53', '57', '58') OR SQLSTATE IN ('25006', '55006', '55P03', 'XX001', 'XX002') THEN
         cause := left(SQLERRM, 1000);
-      ELSIF r.code IS NULL AND (left(SQLSTATE, 2) IN ('0A', '3F', '42') OR SQLSTATE = '55000') THEN
+      ELSIF r.code IS NULL AND (left(SQLSTATE, 2) IN ('0A', '3F', '42') OR SQLSTATE IN ('22P02', '55000')) THEN
         RAISE; -- see broken.go
       END IF;
       -- The error's detail is left out: it can show a whole row, with columns that the author may not read.

@@ -35,6 +35,7 @@ SELECT sum(hash)::text FROM (
   SELECT hash_record_extended((oid, xmin), 0) FROM schemas
   UNION ALL SELECT hash_record_extended((oid, xmin), 0) FROM pg_type WHERE oid >= 16384 AND typelem = 0 AND typnamespace IN (SELECT oid FROM schemas)
   UNION ALL SELECT hash_record_extended((oid, xmin), 0) FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM schemas)
+  UNION ALL SELECT hash_record_extended((oid, xmin), 0) FROM pg_enum
   UNION ALL SELECT hash_record_extended((setdatabase, setrole, setconfig), 0) FROM pg_db_role_setting) parts(hash)`
 
 // fingerprint adds the tables' columns, of which there are far more.

@@ -31,6 +31,9 @@ func (f *follower) lookAtSchema(ctx context.Context) error {
 		return err
 	}
 	f.mended = time.Now()
+	if err := f.checkSearchPath(ctx); err != nil {
+		return err
+	}
 	if _, err := f.repairTables(ctx); err != nil || f.plan.Trouble() == nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (c *Connector) Remove(ctx context.Context, operator *admin.Client) error {
 	} else if err := plan.Trouble(); err != nil {
 		return giveUp(err)
 	}
-	if err := s.takeCharge(ctx, operator); err != nil {
+	if err := s.takeCharge(ctx, operator, false); err != nil {
 		return err
 	}
 	if err := s.adopt(ctx, operator, false); stops(err) {

@@ -22,10 +22,12 @@ type session struct {
 	version   int               // PostgreSQL's, for init and resync
 	started   time.Time         // when the server did
 	amended   map[string]string // the database's settings that will not do for the deciders either
+	path      string            // its search_path; see searchpath.go
+	pathBasis string
 	office    *office.Client
 	state     *state
 	plan      *source.Plan
-	bindings  map[string]source.Binding // for remove. Init and resync take the names as they are now
+	bindings  map[string]source.Binding // for remove and resync. Init takes the names as they are now
 	health    health
 	reached   atomic.Pointer[time.Time] // when the cluster last answered a heartbeat
 	witnessed cluster.Testimony
@@ -80,15 +82,14 @@ func (c *Connector) connect(ctx context.Context) (*session, error) {
   CASE WHEN current_setting('transaction_timeout', true) IS NOT NULL THEN set_config('transaction_timeout', '0', false) END -- from version 17
 FROM unnest(current_schemas(false)) WITH ORDINALITY u(s, n)`
 	s := &session{Connector: c, conn: conn, amended: map[string]string{}}
-	var path string
 	var shadowed bool
 	var timeout *string
-	if err := conn.QueryRow(ctx, query).Scan(&path, &shadowed, &s.started, &timeout); err != nil {
+	if err := conn.QueryRow(ctx, query).Scan(&s.path, &shadowed, &s.started, &timeout); err != nil {
 		disconnect(conn)
 		return nil, err
 	}
 	if shadowed || config.User == "grouplog" { // the schema may be yet to come
-		s.amended["search_path"] = path
+		s.amended["search_path"] = s.path
 	}
 	if timeout != nil { // it ends the connection, so a slow request would be tried for ever
 		s.amended["transaction_timeout"] = *timeout

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -53,7 +54,12 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 	if err := s.checkRehearsal(ctx); err != nil {
 		return Copied{}, err
 	}
-	if err := s.takeCharge(ctx, operator); err != nil {
+	if resync {
+		if err := s.recallNames(ctx); err != nil {
+			return Copied{}, err
+		}
+	}
+	if err := s.takeCharge(ctx, operator, resync); err != nil {
 		return Copied{}, err
 	}
 	if err := s.adopt(ctx, operator, resync); err != nil {
@@ -62,10 +68,30 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 	return s.catchUpAll(ctx, operator)
 }
 
+// recallNames has the stored configuration's names keep their meaning, so that a failover publishes no column that has merely taken one.
+// A database that has been made from a dump has numbered its objects anew, and the publication among them.
+func (s *session) recallNames(ctx context.Context) error {
+	same, err := s.isStored(ctx)
+	if err != nil || !same {
+		return err
+	}
+	err = s.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1 AND oid = $2)", source.Publication, s.state.Publication).Scan(&same)
+	if err == nil && same {
+		s.bindings = s.state.Bindings
+	}
+	return err
+}
+
 // takeCharge has a running connector step aside, if the configuration is sound.
-func (s *session) takeCharge(ctx context.Context, operator *admin.Client) error {
+func (s *session) takeCharge(ctx context.Context, operator *admin.Client, resync bool) error {
 	if err := s.checkConfiguration(ctx); err != nil {
 		return err
+	}
+	if !resync && s.bindings == nil && s.plan.Unshared != nil {
+		// One that is at work may go on, since its apps need the places that it gives.
+		if stored, err := s.isStored(ctx); err != nil || !stored {
+			return cmp.Or(err, s.plan.Unshared)
+		}
 	}
 	err := operator.Call(ctx, http.MethodPost, "/admin/v1/tablets/admit", []string{Name}, nil)
 	if err != nil && wire.RefusalFor(err).Code != wire.CodeImpossible { // which says that tablets are not being held off
@@ -131,6 +157,9 @@ func (s *session) checkConfiguration(ctx context.Context) error {
 		return err
 	}
 	for _, t := range s.plan.Types {
+		if t.Trouble != nil { // only in a resync, which must get far enough for the other types to go on
+			continue
+		}
 		err := s.poll(ctx, "waiting for a locked table of the type "+t.Label, func() (bool, error) {
 			err := s.plan.Probe(ctx, s.conn, t, nil)
 			if codeOf(err) == lockNotAvailable {

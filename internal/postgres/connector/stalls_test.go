@@ -80,6 +80,8 @@ func TestATypeWaitsAloneAndSaysWhyUntilItsTroubleEnds(t *testing.T) {
 			fmt.Sprintf(areaOf, "", "v > 0"), "only immutable functions", "UPDATE t SET v = 3; ALTER FUNCTION area(int) IMMUTABLE"},
 		"a function that has lost its helper": {"CREATE FUNCTION helper() RETURNS boolean RETURN true;" + fmt.Sprintf(areaOf, "IMMUTABLE", "helper()"), "where = 'area(v)'",
 			"DROP FUNCTION helper; UPDATE t SET v = 3", "helper() does not exist", "CREATE FUNCTION helper() RETURNS boolean RETURN true"},
+		"a function's label is renamed": {"CREATE TYPE mood AS ENUM ('calm');" + fmt.Sprintf(areaOf, "IMMUTABLE", "''calm''::mood IS NOT NULL"), "where = 'area(v)'",
+			"ALTER TYPE mood RENAME VALUE 'calm' TO 'still'; UPDATE t SET v = 3", "invalid input value", "ALTER TYPE mood RENAME VALUE 'still' TO 'calm'"},
 		"a filter's label is renamed": {"CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE t ADD m mood DEFAULT 'calm'", `where = "m = 'calm'"`,
 			"ALTER TYPE mood RENAME VALUE 'calm' TO 'still'; UPDATE t SET v = 3", "invalid input value", "ALTER TYPE mood RENAME VALUE 'still' TO 'calm'"},
 	} {

@@ -83,16 +83,30 @@ func (s *session) checkAgreement(ctx context.Context) error {
 	if err := s.loadState(ctx); err != nil {
 		return err
 	}
-	agreed := s.state.Mapping
-	agreed.Closed = nil
-	stored, _ := json.Marshal(agreed) // a mapping always encodes
-	if given, _ := json.Marshal(s.config.Mapping); string(given) == string(stored) {
+	if s.agrees() {
 		return nil
 	}
 	if err := s.verify(ctx); err != nil { // a restore would explain it
 		return err
 	}
 	return stopError{errors.New("the configuration is not the one that the database has: run `grouplog postgres init` to apply it")}
+}
+
+func (s *session) agrees() bool {
+	agreed := s.state.Mapping
+	agreed.Closed = nil
+	stored, _ := json.Marshal(agreed) // a mapping always encodes
+	given, _ := json.Marshal(s.config.Mapping)
+	return string(given) == string(stored)
+}
+
+// isStored loads the state, if there is one, and reports whether that has this configuration.
+func (s *session) isStored(ctx context.Context) (bool, error) {
+	err := s.loadState(ctx)
+	if errors.Is(err, errNoState) {
+		return false, nil
+	}
+	return err == nil && s.agrees(), err
 }
 
 // verify loads the state, and fails if either side has lost something that the other has seen.

@@ -26,11 +26,15 @@ type table struct {
 	Name        string // alone, as in the mapping's expressions
 	Kind        string
 	Inherits    bool
-	Replaced    bool   // it has been renamed, and another table has its name
-	Attached    string // changes when a partition is attached, even one that was there before
-	Definitions string // see definitionsSQL
-	Member      uint32 // its entry in the publication, or 0
-	Full        bool   // it has REPLICA IDENTITY FULL
+	Replaced    bool      // another table has its name, after a rename or in the search_path
+	Attached    string    // changes when a partition is attached, even one that was there before
+	Definitions string    // see definitionsSQL
+	Mentioned   []uint32  // the tables that those name, but for extensions' own
+	Unique      [][]int16 // the columns of each unique index
+	Narrowed    bool      // the publication leaves out some kind of change
+	Filtered    bool      // it leaves out some of this table's rows or columns
+	Member      uint32    // its entry in the publication, or 0
+	Full        bool      // it has REPLICA IDENTITY FULL
 	Columns     []column
 	Leaves      []leaf // those that hold its rows: itself, or its partitions
 
@@ -68,7 +72,11 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
   'Name', (SELECT names[cardinality(names)] FROM parse_ident($1) names),
   'Replaced', EXISTS (SELECT FROM pg_class n WHERE n.oid = to_regclass($1) AND n.oid <> c.oid AND n.relkind IN ('r', 'p')),
   'Attached', (SELECT md5(string_agg(i.xmin::text, ' ' ORDER BY i.inhrelid)) FROM tree JOIN pg_inherits i ON i.inhrelid = tree.oid),
-  'Definitions', (` + definitionsSQL + `), 'Full', c.relreplident = 'f',
+  'Definitions', definitions.sum, 'Mentioned', definitions.tables, 'Full', c.relreplident = 'f',
+  'Unique', (SELECT json_agg((indkey::int2[])[:indnkeyatts - 1] ORDER BY indkey::text) FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisvalid),
+  'Narrowed', (SELECT NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate) OR pubviaroot FROM pg_publication WHERE pubname = $3),
+  'Filtered', (SELECT coalesce(to_jsonb(r)->>'prqual', to_jsonb(r)->>'prattrs') IS NOT NULL -- version 14 has neither
+    FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
   'Member', (SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
   'Inherits', c.relkind = 'r' AND (SELECT count(*) > 1 FROM tree),
   'Columns', (SELECT json_agg(json_build_object('Name', a.attname, 'Number', a.attnum, 'Version', a.xmin::text, 'TypeOID', a.atttypid::int8, 'Declared', format_type(a.atttypid, a.atttypmod),
@@ -91,7 +99,7 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
           SELECT FROM pg_index i WHERE i.indrelid = l.oid AND i.indimmediate AND a.attnum = ANY ((i.indkey::int2[])[:i.indnkeyatts - 1])
             AND CASE l.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END)))) ORDER BY l.oid)
     FROM tree JOIN pg_class l USING (oid) WHERE l.relkind <> 'p'))
-FROM root JOIN pg_class c USING (oid)`
+FROM root JOIN pg_class c USING (oid), LATERAL (` + definitionsSQL + `) definitions`
 
 // loadTable reads a table from the catalog, and binds those of these names that are, or were, its columns. It fails only if the connection does.
 func loadTable(ctx context.Context, conn *pgx.Conn, name string, names []string, was Binding) (*table, error) {
@@ -134,7 +142,11 @@ func (t *table) whyUnfit() string {
 	case t.Kind != "r" && t.Kind != "p":
 		return "it is not a table, so PostgreSQL does not stream its changes"
 	case t.Replaced:
-		return fmt.Sprintf("it has been renamed to %s, and another table has its name. %s", t.SQL, takeTheName)
+		return fmt.Sprintf("it stood for what is now %s, and another table has its name. %s", t.SQL, takeTheName)
+	case t.Narrowed:
+		return fmt.Sprintf("its publication leaves out some changes: run ALTER PUBLICATION %s SET (publish = 'insert, update, delete, truncate', publish_via_partition_root = off)", Publication)
+	case t.Filtered:
+		return fmt.Sprintf("its publication leaves out some rows or columns: run ALTER PUBLICATION %s DROP TABLE %s, and the connector adds it again whole", Publication, t.SQL)
 	case t.Inherits:
 		return "other tables inherit from it, so its key is not unique: publish those under types of their own"
 	}

@@ -16,6 +16,7 @@ import (
 // definitionsSQL sums up the customer's definitions that the table c's records may depend on: what the mapping's words $4 name,
 // the types of those columns, of the bound ones $5 and of the key, all casts and operators, and whatever each of these names or depends on in turn.
 // It goes by the versions of the catalog's rows, so it also tells of a definition that has been changed and changed back.
+// And it goes by which of them the search_path shows.
 const definitionsSQL = `
 WITH RECURSIVE used(class, oid) AS (
   SELECT 'pg_proc'::regclass::oid, oid FROM pg_proc WHERE proname = ANY ($4::text[]::name[]) AND oid >= 16384 AND pronamespace::regnamespace::text !~ '^pg_temp'
@@ -38,7 +39,11 @@ WITH RECURSIVE used(class, oid) AS (
       LATERAL (SELECT tableoid, oid FROM pg_proc WHERE proname = ANY (words) AND pronamespace::regnamespace::text !~ '^pg_temp'
         UNION ALL SELECT tableoid, oid FROM pg_type WHERE typname = ANY (words) AND typnamespace::regnamespace::text !~ '^pg_temp|^grouplog$') named
   ) next(class, oid) WHERE next.oid >= 16384)
-SELECT md5(string_agg(concat_ws(' ', class, u.oid, version), ' ' ORDER BY class, u.oid, version::text)) FROM used u, LATERAL (
+SELECT md5(string_agg(concat_ws(' ', class, u.oid, version, CASE class WHEN 'pg_proc'::regclass THEN pg_function_is_visible(u.oid)
+    WHEN 'pg_type'::regclass THEN pg_type_is_visible(u.oid) WHEN 'pg_operator'::regclass THEN pg_operator_is_visible(u.oid) END), ' ' ORDER BY class, u.oid, version::text)) AS sum,
+  ARRAY(SELECT oid::int8 FROM used JOIN pg_class USING (oid) WHERE class = 'pg_class'::regclass AND relkind IN ('r', 'p', 'm', 'f')
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, used.oid, 'e')) ORDER BY oid) AS tables
+FROM used u, LATERAL (
   SELECT xmin FROM pg_proc WHERE (tableoid, oid) = (class, u.oid)
   UNION ALL SELECT xmin FROM pg_type WHERE (tableoid, oid) = (class, u.oid)
   UNION ALL SELECT xmin FROM pg_class WHERE (tableoid, oid) = (class, u.oid)

@@ -3,14 +3,12 @@ package source
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/grouplog/grouplog/internal/postgres/stream"
@@ -209,18 +207,4 @@ func (c cursor) each(ctx context.Context, conn *pgx.Conn, visit func([]Ref) erro
 		more = len(refs) == PageRows
 	}
 	return cmp.Or(err, conn.PgConn().Exec(ctx, "CLOSE "+c.name).Close())
-}
-
-// CausedByData reports whether a statement failed on some value, so that it may succeed for other rows.
-func CausedByData(err error) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		return false
-	}
-	switch failure.Code[:2] {
-	case "20", "21", "22", "23", "2F", "38", "39", "54", "P0": // data exceptions, constraints, limits, and what functions raise
-		return true
-	}
-	// PostGIS says only XX000, and some types call a malformed value a syntax error. The statements themselves have been checked.
-	return slices.Contains([]string{"XX000", "42601", "0A000"}, failure.Code)
 }

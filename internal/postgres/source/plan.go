@@ -20,8 +20,10 @@ import (
 type Plan struct {
 	Types   []*Type // verdicts come last
 	Watches []Watch
-	// Notes tell where the tables no longer match the mapping's names.
+	// Notes tell where the tables no longer match the mapping's names, and which rows may reach only one of their crews.
 	Notes []string
+	// Unshared is the note on a type whose rows are sure to be shared in the end, as the customers of orders are.
+	Unshared error
 
 	tables map[string]*table // by the mapping's name
 	names  map[string][]string
@@ -114,6 +116,7 @@ func Load(ctx context.Context, conn *pgx.Conn, m *mapping.Mapping, was map[strin
 		return nil, err
 	}
 	p.addWatches()
+	p.noteSharing()
 	return p, nil
 }
 

@@ -27,21 +27,28 @@ func (t *Type) Members() (members []Member) {
 // Tables returns the names of the tables that the publication must have.
 func (p *Plan) Tables() (names []string) {
 	for _, t := range p.tables {
-		names = append(names, t.SQL)
+		if t.mayJoin() {
+			names = append(names, t.SQL)
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
+// harmed reports whether PostgreSQL refuses the customer's own updates of the table while it is published.
+func (t *table) harmed() bool {
+	return slices.ContainsFunc(t.Leaves, func(l leaf) bool { return len(l.Identity) == 0 || l.Virtual })
+}
+
+func (t *table) mayJoin() bool { return t.trouble == "" && !t.harmed() }
+
 // Repairs returns the statements that would let the tables be streamed again, or stop the publication from harming one.
 func (p *Plan) Repairs() (statements []string) {
 	for _, name := range slices.Sorted(maps.Keys(p.tables)) {
 		t := p.tables[name]
-		// PostgreSQL refuses the customer's own updates of a published table that has no replica identity.
-		harmed := slices.ContainsFunc(t.Leaves, func(l leaf) bool { return len(l.Identity) == 0 || l.Virtual })
-		if t.Member != 0 && harmed {
+		if t.Member != 0 && t.harmed() {
 			statements = append(statements, fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE %s", Publication, t.SQL))
-		} else if t.Member == 0 && !harmed && t.trouble == "" {
+		} else if t.Member == 0 && t.mayJoin() {
 			statements = append(statements, fmt.Sprintf("ALTER PUBLICATION %s ADD TABLE %s", Publication, t.SQL))
 		}
 		// A new partition does not inherit the replica identity that a join needs.

@@ -204,7 +204,7 @@ func (p *Plan) ask(ctx context.Context, conn *pgx.Conn, r *reading, ids map[stri
 	if len(tables) == 0 {
 		return nil
 	}
-	return runLocked(ctx, conn, tables, r.queries...)
+	return runWithoutLookups(ctx, conn, tables, r.queries)
 }
 
 func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, detail Detail) {

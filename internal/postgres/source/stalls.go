@@ -128,7 +128,7 @@ func runLocked(ctx context.Context, conn *pgx.Conn, tables []*table, queries ...
 }
 
 // ErrOutdated says that the plan must be made again.
-var ErrOutdated = errors.New("a published table has been altered")
+var ErrOutdated = errors.New("the schema has changed")
 
 // namesQuery gives a row for each name that does not mean what it did: one of the queries', or one of the mapping's that has been taken.
 func (t *table) namesQuery(conn *pgx.Conn, take func([][]byte)) query {
