@@ -60,7 +60,10 @@ func newPart(r *run, share workload.Part, o *operator, dir string) *part {
 		serverCPU: func() time.Duration { return 0 },
 		left:      preparation{Memories: map[int]tablet.Memory{}},
 	}
-	p.schedule = sync.OnceValue(func() *play.Window { return play.NewWindow(w, p.tablets, p.regions) })
+	p.schedule = sync.OnceValue(func() *play.Window {
+		defer w.Narrow(share)
+		return play.NewWindow(w, p.tablets, p.regions)
+	})
 	return p
 }
 

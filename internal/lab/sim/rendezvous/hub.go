@@ -137,7 +137,7 @@ func (h *Hub) watch(ctx context.Context) {
 		for name, m := range h.members {
 			if silent := time.Since(m.heard); !m.gone && silent > patience(m.mayBeAway) {
 				m.gone = true
-				h.failLocked(fmt.Sprintf("%s has been silent for %v: it was killed, ran out of memory or is cut off", name, silent.Round(time.Second)))
+				h.failLocked(fmt.Sprintf("%s: it has been silent for %v, so it was killed, ran out of memory or is cut off", name, silent.Round(time.Second)))
 			}
 		}
 		h.mu.Unlock()

@@ -113,8 +113,8 @@ func TestASilentMachineEndsTheRun(t *testing.T) {
 		r.join("a")
 		r.join("b")
 		r.network.Cut("b", "hub")
-		r.wantFailure("hub", "b has been silent", Patience+2*time.Second)
-		r.wantFailure("a", "b has been silent", time.Second)
+		r.wantFailure("hub", "b: it has been silent", Patience+2*time.Second)
+		r.wantFailure("a", "b: it has been silent", time.Second)
 		r.wantFailure("b", "call the lead", Patience)
 	})
 }

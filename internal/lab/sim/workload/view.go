@@ -2,7 +2,9 @@ package workload
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/sim/records"
@@ -49,7 +51,29 @@ type regionWindow struct {
 	edits  map[int][]Write // by tablet
 }
 
-func (w *Workload) windowOf(region int) *regionWindow { return w.windows[region-Reference]() }
+type lazyWindow struct {
+	sync.Once
+	*regionWindow
+}
+
+func (w *Workload) windowOf(region int) *regionWindow {
+	lazy := &w.windows[region-Reference]
+	lazy.Do(func() { lazy.regionWindow = w.drawWindow(region) })
+	return lazy.regionWindow
+}
+
+// Narrow frees the window's writes of all but one part. Its floors have needed those of nearly every region, which take gigabytes.
+// Nothing may ask for the window's writes meanwhile, nor for another part's afterwards.
+func (w *Workload) Narrow(p Part) {
+	for i := range w.windows {
+		if r := w.windows[i].regionWindow; r != nil {
+			maps.DeleteFunc(r.edits, func(tablet int, _ []Write) bool { return !p.Has(tablet) })
+			if !p.Has(max(i+Reference, 0)) {
+				r.office, r.day = nil, nil
+			}
+		}
+	}
+}
 
 // OfficeWrites returns the back office's writes to a region during the window, in time order.
 func (w *Workload) OfficeWrites(region int) []Write { return slices.Clone(w.windowOf(region).office) }

@@ -7,7 +7,6 @@ package workload
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
@@ -33,7 +32,7 @@ type Workload struct {
 	day           period // see DayWrites
 	placeWidth    int
 	historyLength time.Duration
-	windows       []func() *regionWindow // by region, from Reference
+	windows       []lazyWindow // by region, from Reference
 }
 
 // period says how many writes of one period fall to each region.
@@ -57,9 +56,7 @@ func New(s *scenario.Scenario) *Workload {
 	w.window = w.sharePeriod(windowCounts, s.Writes.OfficePerDay, s.Arrival.WindowSeconds/day.Seconds(), edits, hotEdits)
 	w.dispatched = w.drawDispatch()
 	w.day = w.sharePeriod(dayCounts, s.Writes.HistoryPerDay, w.DayStretch().Seconds()/min(s.Scale, 1)/day.Seconds(), 0, 0)
-	for region := Reference; region < s.Data.Regions; region++ {
-		w.windows = append(w.windows, sync.OnceValue(func() *regionWindow { return w.drawWindow(region) }))
-	}
+	w.windows = make([]lazyWindow, s.Data.Regions-Reference)
 	return w
 }
 

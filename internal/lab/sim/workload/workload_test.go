@@ -227,3 +227,23 @@ func BenchmarkFloorsAtScale1(b *testing.B) {
 		w.Floors(w.TabletsOf(Part{}))
 	}
 }
+
+func TestNarrowingKeepsOnlyAPartsOwnWrites(t *testing.T) {
+	whole, narrowed := shipped(t, "connected-day", scenario.Options{Scale: 0.001}), shipped(t, "connected-day", scenario.Options{Scale: 0.001})
+	for _, region := range whole.Regions(Part{}) {
+		narrowed.OfficeWrites(region)
+	}
+	part := Part{Index: 0, Count: 3}
+	narrowed.Narrow(part)
+	for _, tablet := range whole.TabletsOf(Part{}) {
+		if got := narrowed.Edits(tablet); part.Has(tablet.Index) && !slices.Equal(got, whole.Edits(tablet)) || !part.Has(tablet.Index) && got != nil {
+			t.Errorf("tablet %d has %d edits left", tablet.Index, len(got))
+		}
+	}
+	for _, region := range whole.Regions(Part{}) {
+		own, got := slices.Contains(whole.Regions(part), region), narrowed.OfficeWrites(region)
+		if own && !slices.Equal(got, whole.OfficeWrites(region)) || !own && got != nil {
+			t.Errorf("region %d has %d writes left", region, len(got))
+		}
+	}
+}
