@@ -53,12 +53,6 @@ type Copy struct {
 	Digest       uint32  // the low bits of the sum of the groups' digests, which keeps a run's records small
 }
 
-// Commits are all the groups of one table that a live tablet has committed, in that order. The Digest covers them all.
-type Commits struct {
-	Copy
-	At []time.Duration // of each, counted from time 0
-}
-
 // Trace is what one tablet saw.
 type Trace struct {
 	LinkUp             time.Duration
@@ -107,8 +101,10 @@ func Check(w *workload.Workload, e *Evidence, share workload.Part, clockError ti
 			}
 		}
 		see(trace.Copies, who, index, trace.LinkUp-clockError)
-		for _, c := range trace.Commits {
-			see([]Copy{c.Copy}, who+", over its commits", nobody, -workload.Forever)
+		for i := range trace.Commits {
+			if c := &trace.Commits[i]; share.Has(max(c.Region, 0)) {
+				sightings[c.Region] = append(sightings[c.Region], &sighting{commits: c, who: who + ", over its commits", tablet: nobody, since: -workload.Forever})
+			}
 		}
 	}
 
@@ -116,7 +112,13 @@ func Check(w *workload.Workload, e *Evidence, share workload.Part, clockError ti
 	var unchecked atomic.Int64
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for region, seen := range sightings {
+		delete(sightings, region) // so that it is freed once it is checked
 		workers.Go(func() error {
+			for _, s := range seen {
+				if s.commits != nil {
+					s.Copy = new(s.commits.unpack().Copy)
+				}
+			}
 			if uploads, known := uploadsTo(w, region, e, &found); known {
 				replay(w, region, uploads, seen, &found)
 			} else {

@@ -27,7 +27,7 @@ type Delivery struct {
 // reader is a live tablet, and for each type the commits that may hold uploads which are still to be played.
 type reader struct {
 	*workload.Tablet
-	commits []Commits
+	commits []timeline
 }
 
 // EachChange visits the changes to a region, each with the live tablets among readers that need it, but for its writer.
@@ -36,10 +36,10 @@ type reader struct {
 func EachChange(w *workload.Workload, region int, e *Evidence, readers []*workload.Tablet, visit func(*Change)) {
 	following := make([]reader, len(readers))
 	for i, t := range readers {
-		following[i] = reader{t, make([]Commits, w.ReferenceType()+1)}
+		following[i] = reader{t, make([]timeline, w.ReferenceType()+1)}
 		for _, c := range e.Tablets[t.Index].Commits {
 			if c.Region == region {
-				following[i].commits[c.Type] = c
+				following[i].commits[c.Type] = c.unpack()
 			}
 		}
 	}
@@ -69,12 +69,12 @@ func EachChange(w *workload.Workload, region int, e *Evidence, readers []*worklo
 
 // firstWith returns when a key was first committed at a position or later. It drops the commits that are too old for
 // that, so positions must not fall from one call to the next.
-func (c *Commits) firstWith(key record.Key, position uint64) time.Duration {
+func (c *timeline) firstWith(key record.Key, position uint64) time.Duration {
 	for len(c.Groups) > 0 && c.Groups[0].Position < position {
-		c.Groups, c.At = c.Groups[1:], c.At[1:]
+		c.Groups, c.at = c.Groups[1:], c.at[1:]
 	}
 	if i := slices.IndexFunc(c.Groups, func(g Group) bool { return g.Position >= position && g.Contains(key) }); i >= 0 {
-		return c.At[i]
+		return c.at[i]
 	}
 	return workload.Forever
 }

@@ -111,6 +111,32 @@ func liveWorkload(t *testing.T) *workload.Workload {
 	return workload.New(s)
 }
 
+func skipAVersion(e *Evidence) {
+	commits := &e.Tablets[3].Commits[1]
+	was := commits.unpack()
+	was.Groups[5].Version++
+	*commits = Commits{Copy: Copy{Region: was.Region, Type: was.Type, Digest: was.Digest}}
+	for i, g := range was.Groups {
+		commits.add(g, was.at[i])
+	}
+}
+
+func TestCommitsUnpackAsTheyWereAdded(t *testing.T) {
+	const ms = time.Millisecond
+	groups := []Group{
+		{ID: 1, Version: 1 << 60, Position: 90}, {ID: 2, Range: record.Range{Low: "m"}, Version: 5, Position: 91},
+		{ID: 1, Version: 3, Position: 7},                                 // it has gone back
+		{ID: 2, Range: record.Range{Low: "n"}, Version: 6, Position: 92}, // and this has changed its range
+	}
+	var c Commits
+	for i, at := range []time.Duration{-time.Hour, 2*ms + 1, 3 * ms, ms} {
+		c.add(groups[i], at)
+	}
+	if got := c.unpack(); !slices.Equal(got.Groups, groups) || got.at[0] > -time.Hour+ms || !slices.Equal(got.at[1:], []time.Duration{3 * ms, 3 * ms, ms}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestCheckCatchesErrorsPlantedInLiveTablets(t *testing.T) {
 	w := liveWorkload(t)
 	failedCall := func(e *Evidence) *Receipt {
@@ -131,7 +157,7 @@ func TestCheckCatchesErrorsPlantedInLiveTablets(t *testing.T) {
 		"a failed call applies in part":    {true, func(*Evidence) {}, "does not hold what was written"},
 		"a failed call seems to apply":     {false, func(e *Evidence) { failedCall(e).Aborted = 0 }, "aborted edits"},
 		"a wrong commit, later put right":  {false, func(e *Evidence) { e.Tablets[3].Commits[0].Digest++ }, "tablet 3, over its commits: r0/a does not hold"},
-		"a version that skips, on the way": {false, func(e *Evidence) { e.Tablets[3].Commits[1].Groups[5].Version++ }, "tablet 3, over its commits: r0/b group"},
+		"a version that skips, on the way": {false, skipAVersion, "tablet 3, over its commits: r0/b group"},
 	} {
 		e, _ := serveLive(w, c.partly)
 		c.spoil(e)
@@ -187,7 +213,7 @@ func TestARegionWithAFailedWriterIsComparedAndCountsAsUnchecked(t *testing.T) {
 	for want, spoil := range map[string]func(*Evidence){
 		"tablet 3: r0/a does not hold what the last survey has": func(e *Evidence) { e.Tablets[3].Copies[0].Digest++ },
 		"lacks the upload":                       func(e *Evidence) { e.Tablets[3].Copies = e.Before },
-		"tablet 3, over its commits: r0/b group": func(e *Evidence) { e.Tablets[3].Commits[1].Groups[5].Version++ },
+		"tablet 3, over its commits: r0/b group": skipAVersion,
 		"tablet 3: r0/a group 2 ended at version": func(e *Evidence) {
 			e.After[0].Groups[0].Position++
 			e.After[0].Groups[0].Version++

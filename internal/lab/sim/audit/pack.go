@@ -31,7 +31,6 @@ const (
 	edits
 	receiptPositions
 	receiptTimes
-	commitTimes
 	columns
 )
 
@@ -40,6 +39,7 @@ type packed struct {
 	Columns [columns][]int64
 	Bounds  []record.Key
 	Notes   []string
+	Steps   [][]byte // of Commits
 }
 
 // codec moves values into a packed or out of it, so that one walk serves both.
@@ -55,14 +55,22 @@ type integer interface {
 	~int | ~int64 | ~uint32 | ~uint64
 }
 
-func plain[T integer](c *codec, in column, v *T) {
-	switch values := &c.Columns[in]; {
+func whole[T any](c *codec, values *[]T, v *T) {
+	switch {
 	case !c.reading:
-		*values = append(*values, int64(*v))
+		*values = append(*values, *v)
 	case len(*values) == 0:
 		c.short = true
 	default:
-		*v, *values = T((*values)[0]), (*values)[1:]
+		*v, *values = (*values)[0], (*values)[1:]
+	}
+}
+
+func plain[T integer](c *codec, in column, v *T) {
+	n := int64(*v)
+	whole(c, &c.Columns[in], &n)
+	if c.reading {
+		*v = T(n)
 	}
 }
 
@@ -155,15 +163,9 @@ func (c *codec) trace(t **Trace) {
 	list(c, &trace.Copies, c.copy)
 	list(c, &trace.Commits, func(commits *Commits) {
 		c.copy(&commits.Copy)
-		list(c, &commits.At, func(at *time.Duration) { c.millis(commitTimes, at, time.Millisecond/2) })
+		whole(c, &c.Steps, &commits.Steps)
 	})
-	list(c, &trace.Violations, func(text *string) {
-		if c.reading {
-			*text, c.Notes = c.Notes[0], c.Notes[1:]
-		} else {
-			c.Notes = append(c.Notes, *text)
-		}
-	})
+	list(c, &trace.Violations, func(text *string) { whole(c, &c.Notes, text) })
 	plain(c, counts, &trace.Repairs)
 	plain(c, counts, &trace.Snapshots)
 	plain(c, counts, &trace.TablesRead)

@@ -13,6 +13,7 @@ import (
 // sighting is somebody's copy of a table.
 type sighting struct {
 	*Copy
+	commits  *Commits // if set, Copy is made of these when the region has its turn
 	who      string
 	tablet   int
 	since    time.Duration // it must hold what was acknowledged before this

@@ -157,8 +157,10 @@ func (w *Witness) Followed(needs []mapping.Need, c *device.Commit, at time.Durat
 		}
 	}
 	added, all := CopyOf(needs[i], c.Add), &w.Commits[i]
-	all.Groups, all.Digest = append(all.Groups, added.Groups...), all.Digest+added.Digest
-	all.At = append(all.At, slices.Repeat([]time.Duration{at}, len(added.Groups))...)
+	all.Digest += added.Digest
+	for _, g := range added.Groups {
+		all.add(g, at)
+	}
 }
 
 // upTo returns the groups from which a log that starts after a version can carry on: the same group at that version,
