@@ -18,7 +18,7 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/tablet"
 )
 
-// gcPercent trades memory for fewer collections.
+// gcPercent trades memory for fewer collections in the processes that play links, which a collection makes late.
 const gcPercent = 300
 
 func simCommand() *cobra.Command {
@@ -78,6 +78,7 @@ func simRunCommand() *cobra.Command {
 		if err := errors.Join(err, load(args[0])); err != nil {
 			return err
 		}
+		debug.SetGCPercent(gcPercent)
 		return output(sim.Run(cmd.Context(), o))
 	}
 	return cmd
@@ -130,7 +131,6 @@ func scenarioFlags(cmd *cobra.Command, o *sim.Options) (load func(path string) e
 		if err != nil {
 			return err
 		}
-		debug.SetGCPercent(gcPercent) // a collection makes every link late
 		o.Log = cmd.ErrOrStderr()
 		o.Scenario, err = scenario.Load(path, choices)
 		return err

@@ -81,7 +81,8 @@ func simNetworkCommand() *cobra.Command {
 		Short: "Carry links between the servers for sim lead",
 		Long: "Be this machine of the lead's --networks, counted from 0. From the restart before time 0, the servers' connections pass through those,\n" +
 			"which play the distances between sites and the network's faults.",
-		Args: cobra.ExactArgs(1),
+		Args:   cobra.ExactArgs(1),
+		PreRun: func(*cobra.Command, []string) { debug.SetGCPercent(gcPercent) },
 	}, sim.RunNetwork)
 }
 
@@ -97,7 +98,6 @@ func machineCommand(cmd *cobra.Command, run func(context.Context, sim.MachineOpt
 		if err != nil {
 			return fmt.Errorf("the machine's number, from 0, must come first, not %q", args[0])
 		}
-		debug.SetGCPercent(gcPercent)
 		o.Log = cmd.ErrOrStderr()
 		return run(cmd.Context(), o)
 	}
@@ -117,7 +117,6 @@ func simMergeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		debug.SetGCPercent(gcPercent)
 		return output(sim.Merge(checked, dirs...))
 	}
 	return cmd
