@@ -223,7 +223,7 @@ func (m *model) fates(s *server, q, later *queue) (f fates, abortable set) {
 		aborted := false
 		for earlier := range (c.after & (f.failed | doubtful)).each() {
 			may, must := m.depends(s, m.calls[earlier], c, doubtful.has(earlier))
-			if may {
+			if may || m.mayBeAbortedAsFrozen(m.calls[earlier], c, f) {
 				abortable |= one(n)
 			}
 			// A withdrawn call has not failed, so it need not take with it one whose author never saw its effect.

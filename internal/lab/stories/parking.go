@@ -122,3 +122,10 @@ func (x *expectation) noteFrozen(failed *edit, saved bool) {
 	}
 	x.frozen, x.blurred = true, x.blurred|changed
 }
+
+// mayBeAbortedAsFrozen reports whether a call has a put which the store may be unable to give the fields of an earlier call that has failed.
+func (m *model) mayBeAbortedAsFrozen(failed, c *call, f fates) bool {
+	return !f.parked.has(failed.number) && slices.ContainsFunc(c.edits, func(e *edit) bool {
+		return e.op == client.OpPut && failed.touches(e.id) && m.mayBeFrozen(e, f)
+	})
+}

@@ -265,12 +265,17 @@ func (p *player) readUnsaved(t *tablet) error {
 			return failf("unsaved-unknown", "Unsaved lists a call that was not made, or has ended: %+v", c)
 		}
 		made := p.model.calls[n]
-		same := c.Author == made.author && slices.EqualFunc(made.edits, c.Edits, func(e *edit, listed client.Edit) bool {
-			got, err := p.modelEdit(listed)
-			return err == nil && e.holds(&got, t.lost(e), p.model.restored.has(n))
-		})
-		if !same {
-			return failf("unsaved-content", "Unsaved lists %v as %+v", made, c)
+		var listed []*edit
+		for _, e := range c.Edits {
+			got, err := p.modelEdit(e)
+			if err != nil {
+				return err
+			}
+			listed = append(listed, &got)
+		}
+		holds := func(e, got *edit) bool { return e.holds(got, t.lost(e), p.model.restored.has(n)) }
+		if c.Author != made.author || !slices.EqualFunc(made.edits, listed, holds) {
+			return failf("unsaved-content", "Unsaved lists %v as %v, by %s", made, listed, c.Author)
 		}
 		t.unsaved |= one(n)
 		t.listedIn[n] = p.regionOf(c.Edits[0].Region)
