@@ -178,6 +178,7 @@ func (f *form) knows(s slot, value string) bool {
 
 // catchUp brings an edit up to the record as it is shown now, and returns what Apply may say to it. After a refusal the app still has the form.
 // An edit of a record that has left the tablet, or come to it, is one that was made when the form was opened.
+// A delete of one that has left may be "changed", as for any record that is not shown.
 func (e *edit) catchUp(whole places, restored bool) (refusals []string) {
 	f, now := e.form, e.seen
 	if !e.meets(now) {

@@ -370,7 +370,7 @@ func obstacle(e *edit, record content, x expectation, ch *choices) string {
 			same, seen = same && x.mayHave(slot(s), value), seen && e.mayReplace(slot(s), value)
 		}
 		same = same && slices.Contains(x.records, record)
-		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists() || e.doubted()|x.blurred != 0 || x.frozen
+		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists() || e.backdated || e.doubted()|x.blurred != 0 || x.frozen
 		same = (same || record == e.seen) && seen || e.form != nil && record == e.form.seen
 		if ch.allowed(changed, same || !e.meets(record)) {
 			return "changed"
