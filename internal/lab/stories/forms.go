@@ -135,6 +135,11 @@ func (p *player) fromForm(o order) *edit {
 	if e == nil || !f.seen.exists() && e.op != client.OpPut || f.seen.exists() && e.mustBeNew {
 		return nil
 	}
+	for n := range m.touching(t.withdrawn, o.id).each() {
+		if m.calls[n].edits[0].op == client.OpMove && slices.ContainsFunc(f.bases, func(b base) bool { return b.laid.has(n) }) {
+			return nil // taking a move back moves the record too
+		}
+	}
 	e.form, f.known = f, []content{f.seen}
 	for n := range m.touching(t.all()&^(one(f.calls)-1), o.id).each() {
 		for _, own := range m.calls[n].edits {

@@ -64,6 +64,8 @@ func (m *model) restoreMayPark(w *world, q *queue, c *call, user string) bool {
 	f, abortable := m.fates(&w.server, q, q)
 	fails := m.savedBefore.has(c.number) && (w.outcomes[c.number].failed() || abortable.has(c.number))
 	if c.author != user && w.outcomes[c.number] == nil { // an absent user's is parked as soon as it has no record to apply to
+		first := c.edits[0]
+		fails = fails || first.op == client.OpMove && w.now[first.id].leadsTo(c.region) != c.region
 		everyWay(func(ch *choices) {
 			failures := m.decide(w.server, q, c, f, ch).outcomes[c.number].failures
 			fails = fails || strings.Contains(failures, "deleted") || strings.Contains(failures, "moved")

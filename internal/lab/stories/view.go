@@ -96,6 +96,10 @@ func (m *model) showings(w *world, v *view, at ref) (all []showing) {
 		if !v.whole.cover(at.region, cell.content) && v.whole[at.region] != everywhere {
 			ways = append(ways, showing{from: at.region, version: index, region: at.region})
 		}
+		// The receipt of a call that has been withdrawn since may have said that the record has left.
+		if m.touching(v.withdrawn, at.id) != 0 && w.now[at.id].leadsTo(at.region) != at.region {
+			ways = append(ways, showing{from: at.region, version: index, region: at.region})
+		}
 		all = append(all, lay(ways, v.live())...)
 	}
 	// A move leaves room for another record.
