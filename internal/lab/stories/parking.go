@@ -30,7 +30,7 @@ func (p *player) judgeParked(w *world, before *queue) *Failure {
 		case p.cloneMayPark(c):
 		case !t.givenUp().has(n):
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", c)
-		case !m.restoreMayPark(w, &t.queue, c, t.user):
+		case !m.restoreMayPark(w, &t.queue, c):
 			return failf("needlessly-parked", "%v is parked, though no restore has touched its records, and %s", c, w.outcomes[n].describe())
 		}
 	}
@@ -52,7 +52,7 @@ func (p *player) cloneMayPark(c *call) bool {
 }
 
 // restoreMayPark reports whether a call need not apply by itself after a restore. Every other one must.
-func (m *model) restoreMayPark(w *world, q *queue, c *call, user string) bool {
+func (m *model) restoreMayPark(w *world, q *queue, c *call) bool {
 	for earlier := range (c.after & q.givenUp()).each() {
 		if slices.ContainsFunc(c.edits, func(e *edit) bool { return m.calls[earlier].touches(e.id) }) {
 			return true
@@ -63,7 +63,7 @@ func (m *model) restoreMayPark(w *world, q *queue, c *call, user string) bool {
 	}
 	f, abortable := m.fates(&w.server, q, q)
 	fails := m.savedBefore.has(c.number) && (w.outcomes[c.number].failed() || abortable.has(c.number))
-	if c.author != user && w.outcomes[c.number] == nil { // an absent user's is parked as soon as it has no record to apply to
+	if w.outcomes[c.number] == nil { // it may be parked as soon as it has no record to apply to
 		first := c.edits[0]
 		fails = fails || first.op == client.OpMove && w.now[first.id].leadsTo(c.region) != c.region
 		everyWay(func(ch *choices) {
