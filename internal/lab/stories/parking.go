@@ -47,6 +47,9 @@ func (p *player) cloneMayPark(c *call) bool {
 	standsFor := one(c.number)
 	if slices.ContainsFunc(c.edits, (*edit).grows) {
 		standsFor |= c.retries &^ p.tablets[1-p.tablet.store].unsent
+		if c.retries&p.model.restored != 0 { // the other copy has taken the first attempt's number, and its receipt has gone with the restore
+			return true
+		}
 	}
 	return p.tablet.inherited&standsFor != 0 || (p.model.restored & p.tablet.everSaved).has(c.number)
 }

@@ -6,9 +6,9 @@ put x
 sync
 backup 2
 swap
-restore 1 # trigger
+restore 1
 put x; append y log=v13
 sync
-restore 2 # trigger
+restore 2
 sync
-retry 1 # trigger
+retry 1
