@@ -15,10 +15,11 @@ import (
 // Stray is a record with unanswered edits, in the region that they were made for.
 type Stray struct {
 	RecordName
-	At   string // the region in which it was last known to be
-	Held bool   // the copy has it there
-	Left bool   // that row is only kept in view, since its table has lost it
-	Rows uint64 // a hash of the copy's rows with its type and id
+	At     string // the region in which it was last known to be
+	Held   bool   // the copy has it there
+	Left   bool   // that row is only kept in view, since its table has lost it
+	Absent bool   // the store has no row of it there, not even outside the needs
+	Rows   uint64 // a hash of the copy's rows with its type and id
 }
 
 // sighting is a stray without its rows.
@@ -30,12 +31,31 @@ type sighting struct {
 // findStrays reports whether the next request has any records to ask about, or to fetch from where they were found.
 func (r *run) findStrays(ahead bool) (bool, error) {
 	strays, err := r.device.store.Strays(ahead)
-	strays = slices.DeleteFunc(strays, func(s Stray) bool { return r.surrender || r.located[sighting{s.RecordName, s.At}] == s.Rows })
+	strays = slices.DeleteFunc(strays, func(s Stray) bool {
+		return r.surrender || r.located[sighting{s.RecordName, s.At}] == s.Rows && !r.missed(s)
+	})
 	r.strays = strays[:min(len(strays), wire.MaxLocated)]
 	if ahead || len(strays) > 0 || err != nil {
 		return len(strays) > 0, err
 	}
 	return r.takeUpKept()
+}
+
+// missed reports whether the run has fetched the place where a record was found, without the record. It has moved on meanwhile.
+func (r *run) missed(s Stray) bool {
+	name := s.where()
+	return s.Absent && r.wantsFound(name) && r.settled(name.Table) && r.refused[name.Table] == nil
+}
+
+func (s Stray) where() RecordName {
+	name := s.RecordName
+	name.Region = s.At
+	return name
+}
+
+func (r *run) wantsFound(name RecordName) bool {
+	place, found := r.places[name]
+	return found && slices.ContainsFunc(r.wanted, func(n Need) bool { return n.Table == name.Table && n.Contains(record.MakeKey(place, name.ID)) })
 }
 
 // askAfterStrays reports whether the tables have to wait for more questions than one request takes.
@@ -68,14 +88,14 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 			r.moved[s] = answer.MovedTo[i]
 			r.fetchAgain(s.Type)
 		}
+		delete(r.places, s.where())
 		if place, found := answer.Places[uint32(i)]; found && i < len(answer.MovedTo) {
 			name := s.RecordName
 			name.Region = answer.MovedTo[i]
 			r.places[name] = place
-			wants := func(n Need) bool { return n.Table == name.Table && n.Contains(record.MakeKey(place, name.ID)) }
-			if s.Left && name.Region == s.At && !r.live && slices.ContainsFunc(r.wanted, wants) { // it has come back since
-				r.fetchAgain(s.Type)
-			}
+		}
+		if r.missed(s) || s.Left && !r.live && r.wantsFound(s.where()) { // it has come back since
+			r.fetchAgain(s.Type)
 		}
 		r.located[sighting{s.RecordName, s.At}], r.progressed = s.Rows, true
 	}

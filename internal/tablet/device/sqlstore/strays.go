@@ -34,6 +34,7 @@ func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
 				stray.Held, listed = stray.Held || row.ColumnText(0) == stray.At, listed || row.ColumnText(0) != stray.Region
 			}
 			if listed {
+				stray.Absent = len(t.copies(in(stray.RecordName, stray.At))) == 0
 				strays = append(strays, stray)
 			}
 		}
