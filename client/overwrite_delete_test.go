@@ -6,7 +6,7 @@ import (
 	"github.com/grouplog/grouplog/client"
 )
 
-func TestNoConflictBehindAFailedDeleteAndAFailedOverwrite(t *testing.T) {
+func TestAnEditOfANewRecordSparesTheOneThatWasNotDeleted(t *testing.T) {
 	t.Parallel()
 	site := siteWithRule(t, "new != null && !has(new.refused)", "refused", "true")
 	meter := order("north", "meter")
@@ -16,11 +16,10 @@ func TestNoConflictBehindAFailedDeleteAndAFailedOverwrite(t *testing.T) {
 	a.apply(client.Delete(meter))
 	a.apply(client.Put(meter, client.Fields{"n": 2, "refused": true}).At("p").Overwriting())
 	a.apply(client.Patch(meter, client.Fields{"n": 3}))
-	problems := a.sync().problems()
-	if len(problems) != 2 || problems[0].Kind == "conflict" || problems[1].Kind == "conflict" {
-		t.Errorf("want two refusals, got %+v", problems)
+	if codes := a.sync().problemCodes(); codes != "delete:rule put:rule patch:aborted" {
+		t.Errorf("the problems are %s", codes)
 	}
-	a.want(meter, `problem p {"n":3}`)
+	a.want(meter, `problem p {"n":1}`)
 }
 
 func TestEditsOfARecordFailWithTheOverwritingPutThatCreatesIt(t *testing.T) {

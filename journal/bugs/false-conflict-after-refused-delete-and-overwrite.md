@@ -12,4 +12,6 @@
 
 **Also.** If an overwriting put was a true create and failed, later patches got `deleted` where `aborted` was due. It now counts as a create (`TestEditsOfARecordFailWithTheOverwritingPutThatCreatesIt`).
 
-**Test.** `TestNoConflictBehindAFailedDeleteAndAFailedOverwrite`.
+**Later** seed 8143613 showed the worse half: the patch landed on the record that its author had deleted, or on one that they had never seen. An overwriting put that makes a record is now always a create, and later calls wait for its receipt, since the server does not take it for one. That costs a round trip behind each such put.
+
+**Tests.** `TestAnEditOfANewRecordSparesTheOneThatWasNotDeleted`, and the story `append-fails-with-overwriting-create`.

@@ -242,7 +242,7 @@ func (w *writer) apply(e *editRow) error {
 	} else if verdict.Differs() {
 		r.base = w.saveBase(w.baseAsSeen(e.name(), verdict))
 	}
-	e.base, e.decides = r.base, e.overwrites() && !r.exists() && !w.hasEdits(e.name())
+	e.base, e.decides = r.base, e.overwrites() && !r.exists()
 	if verdict.MayCreate {
 		e.hops = hopsOfGrounded
 	}
@@ -285,10 +285,6 @@ func (w *writer) seen(name device.RecordName) (*base, string) {
 	h := w.history(name)
 	v := h.overlay(nil).views[name.Region]
 	return h.baseOf(v), v.awaited
-}
-
-func (t *tx) hasEdits(name device.RecordName) bool {
-	return t.number("SELECT 1 FROM edits WHERE "+ofRecord+" AND "+isShown, name) == 1
 }
 
 func validate(e Edit) error {

@@ -20,7 +20,7 @@ const mostCarried = 1 << 20
 
 // unsure is what an upload's earlier calls do to a record, and may fail to do.
 type unsure struct {
-	premise  bool // one that is sent as a patch, so that only the store knows of it
+	premise  bool // one that is sent as a patch or overwrites, so that only the store knows of it
 	replaced bool // by an overwriting put whose author saw the record
 	deleted  bool
 	placed   bool
@@ -85,7 +85,7 @@ func (u *unsure) note(e *editRow) {
 		u.made[f.Name] = u.made[f.Name] || !premise && e.Op != pb.Edit_PUT && record.SawNoField(e.Edit.Edit, f)
 	}
 	if !premise {
-		u.premise = u.premise || e.decides && e.Op != pb.Edit_PUT
+		u.premise = u.premise || e.decides
 		u.replaced, u.deleted = u.replaced || e.overwrites() && !e.decides && e.outline != nil, u.deleted || e.Op == pb.Edit_DELETE
 		u.frozen, u.placed = u.frozen || e.overwrites() && (e.outline == nil || e.decides), u.placed || e.Place != nil && *e.Place != e.GetSeenPlace()
 		u.noteComputed(e)
