@@ -309,13 +309,18 @@ func (w *writer) move(e *editRow, r *written) error {
 	target.base, target.based, r.based = r.base, true, false
 	arrival.key, arrival.moving = moving.Key, blob(moving.Body)
 	w.insert(arrival)
-	const followed = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ? AND id = ? AND op != ? AND " + isShown +
-		" AND (origin IS NOT NULL OR goes_to != region)"
-	if occupied || w.number(followed, e.Type, e.Id, int(pb.Edit_MOVE)) == 1 { // then the rows do not simply change places
+	if occupied || w.followsOthers(e.name()) { // then the rows do not simply change places
 		maps.DeleteFunc(w.records, func(name device.RecordName, _ *written) bool { return name == e.name() || name == arrival.name() })
 		w.recompute(e.name())
 	}
 	return wire.ErrorOf(rejection)
+}
+
+// followsOthers reports whether others have moved a record with this type and id from under its edits, which may then lie on several rows.
+func (t *tx) followsOthers(name device.RecordName) bool {
+	const query = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ? AND id = ? AND op != ? AND " + isShown +
+		" AND (origin IS NOT NULL OR goes_to != region)"
+	return t.number(query, name.Type, name.ID, int(pb.Edit_MOVE)) == 1
 }
 
 func (w *writer) record(name device.RecordName) *written {
@@ -374,7 +379,10 @@ func (w *writer) flush() {
 			w.openBases[name] = r.base
 		}
 		w.show(name, r.copies, r.record(), layerPending)
-		if r.hidden { // the app now sees it, with what the edit has merged with
+	}
+	for name, r := range w.records {
+		// The app now sees a hidden one, with what the edit has merged with. A moved one's edits may now belong on another row.
+		if r.hidden || w.forApp && w.followsOthers(name) {
 			w.recompute(name)
 		}
 	}

@@ -97,6 +97,7 @@ func (t *tx) recompute(name device.RecordName) {
 		t.setMoving(arrival, moved)
 	}
 	awaited := len(o.held) > 0 && t.number("SELECT 1 FROM late WHERE type = ? AND id = ?", name.Type, name.ID) == 1
+	settled := false
 	for _, e := range o.held {
 		// An older row shows again if the record moves on before that row's group catches up.
 		older := slices.ContainsFunc(o.views[e.Region].copies, func(c copied) bool { return !e.heldBy(c.group) })
@@ -105,9 +106,16 @@ func (t *tx) recompute(name device.RecordName) {
 		case older || slices.ContainsFunc(o.kindred, func(k kin) bool { return k.needs(e, o.views) }):
 		case !awaited && !behindLost && !drafts.needed[e.number]:
 			t.settle(e)
+			settled = true
 		case e.heldIn < e.epoch: // reads are done with it all the same
 			t.setHeldIn(e, e.epoch)
 		}
+	}
+	if settled && len(h.regions) > 1 && len(o.placed) > 0 { // those may have decided which rows the waiting ones lie on
+		regions := h.regions
+		h = t.history(name)
+		h.regions = regions
+		o = h.overlay(drafts.moved)
 	}
 	for region, v := range o.views {
 		delete(t.openBases, in(name, region))

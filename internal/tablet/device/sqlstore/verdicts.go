@@ -253,11 +253,13 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	v.noteSums(removal{editRow: e, parked: parked})
 	v.doomLate(e, parked)
 	v.unshelveOvertaken(e)
+	if !v.dirty[e.name()] || v.removed[e.name()] == nil { // a record's edits may lie on a row in any region of its history
+		for _, region := range v.regionsOf(e.name()) {
+			v.dirty[in(e.name(), region)] = true
+		}
+	}
 	v.deleteEdit(e)
 	v.noteUndone(e)
-	for _, region := range []string{e.Region, cmp.Or(e.goesTo, e.Region), cmp.Or(e.origin, e.Region)} {
-		v.dirty[in(e.name(), region)] = true
-	}
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{editRow: e, parked: parked})
 		v.noteWishes(e)
