@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Open.** Seed 8020451: an add between three moves shows twice once the other copy has saved them all. By reading, a move has stored the returned row as its record. No fix was tried.
+**Later.** In seed 8020451 an add between three moves showed twice once the other copy had saved them all. [A move now keeps the position of its record](retry-behind-move-shows-twice.md).

@@ -138,9 +138,9 @@ func (t *tx) setBase(e *editRow, base int64) {
 	t.exec("UPDATE edits SET base = nullif(?, 0) WHERE number = ?", base, e.number)
 }
 
-// setMoving stores the record that an arrival shows while nothing better is known.
-func (t *tx) setMoving(arrival *editRow, r record.Record) {
-	t.exec("UPDATE edits SET key = ? WHERE number = ?", r.Key, arrival.number)
+// setMoving stores the record that an arrival shows while nothing better is known, and the position of the row that it is from.
+func (t *tx) setMoving(arrival *editRow, r copied) {
+	t.exec("UPDATE edits SET key = ?, applied_in = ?, applied_at = ? WHERE number = ?", r.Key, r.group.Epoch, r.group.Position, arrival.number)
 	t.exec("UPDATE edit_values SET moving = ?, moving_through = 0 WHERE number = ?", blob(r.Body), arrival.number)
 }
 

@@ -185,11 +185,11 @@ func (v *view) lacking(e *editRow, doubted bool) *editRow {
 
 // overlay is what a history makes of the copy.
 type overlay struct {
-	views  map[string]*view           // by region
-	held   []*editRow                 // the saved edits that the copy holds
-	added  []*editRow                 // likewise the adds without a receipt
-	moved  map[*editRow]record.Record // the arrivals whose records are not as they have stored them
-	placed []placement                // the edits without a receipt
+	views  map[string]*view    // by region
+	held   []*editRow          // the saved edits that the copy holds
+	added  []*editRow          // likewise the adds without a receipt
+	moved  map[*editRow]copied // the arrivals whose records are not as they have stored them
+	placed []placement         // the edits without a receipt
 
 	cameFrom map[string][]*view // by the region that others have taken a record to, where else it has been edited
 	laidOn   map[string]*view   // by a region that a record has been in, the view that its last edit lies on
@@ -223,7 +223,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 
 // layEdits lays each edit in the region that reunited or joined has for it, or else in the one that it chooses.
 func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[int64]string) overlay {
-	o := overlay{views: map[string]*view{}, moved: map[*editRow]record.Record{}, laidOn: map[string]*view{}, liesOn: map[int64]*view{}}
+	o := overlay{views: map[string]*view{}, moved: map[*editRow]copied{}, laidOn: map[string]*view{}, liesOn: map[int64]*view{}}
 	for _, region := range h.regions {
 		v := &view{region: region, editing: editing{copies: h.copies(in(h.name, region))}}
 		if len(v.copies) > 0 {
@@ -277,9 +277,7 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 		case e.saved && v.left.Holds(e.epoch, e.position): // it has left with the record
 		case e.Op == opArrival && staying[e.number]:
 		case e.Op == opArrival:
-			if moved := v.arrive(e, source, seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
-				o.moved[e] = moved
-			}
+			h.arrive(v, e, source, seen[e.number], o.moved)
 		default:
 			e = v.uncounted(v.lacking(e, e.accumulates() && (e.contested && !e.saved || h.mayHaveMovedWith(e, v))))
 			v.lay(e.Edit.Edit)
@@ -300,23 +298,31 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 	return o
 }
 
-// arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It returns that record if it is news.
-func (v *view) arrive(arrival *editRow, source view, seen record.Record) record.Record {
+// arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It adds that record to news if it is any.
+func (h *history) arrive(v *view, arrival *editRow, source view, seen record.Record, news map[*editRow]copied) {
 	switch {
 	case source.exists():
 		v.restart(source.record(), source.through)
 		v.start, v.laid, v.blurred, v.group, v.counted = source.start, source.laid, source.blurred, source.group, source.counted
-		return v.whole
 	case !arrival.saved && v.exists(): // it has left the source for here already
+		return
 	case seen.Exists():
 		v.restart(seen, 0)
 		v.blurred = true
-		return seen
 	case arrival.moving != nil:
 		v.restart(record.Record{Key: arrival.key, Body: arrival.moving}, arrival.movingThrough)
-		v.blurred = !arrival.saved
+		v.blurred, v.group = !arrival.saved, arrival.applied // which tells the adds that it holds
+		for _, region := range h.regions {
+			v.counted = append(v.counted, h.countedIn(region, v.group)...)
+		}
+		return
+	default:
+		return
 	}
-	return record.Record{}
+	from := device.Group{Epoch: v.group.Epoch, Position: v.group.Position}
+	if arrival.movingThrough != 0 || from != arrival.applied || !sameRecord(v.whole, record.Record{Key: arrival.key, Body: arrival.moving}) {
+		news[arrival] = copied{Record: v.whole, group: from}
+	}
 }
 
 // heldBy reports whether a group of the edit's record includes the edit.
@@ -326,7 +332,7 @@ func (e *editRow) heldBy(g device.Group) bool {
 
 // appliedIn is heldBy for an add that has applied without a receipt.
 func (e *editRow) appliedIn(g device.Group) bool {
-	return e.applied.Epoch != 0 && g.Epoch != 0 && (g.Epoch <= e.heldIn || g.Epoch == e.applied.Epoch && g.Position >= e.applied.Position)
+	return e.Op != opArrival && e.applied.Epoch != 0 && g.Epoch != 0 && (g.Epoch <= e.heldIn || g.Epoch == e.applied.Epoch && g.Position >= e.applied.Position)
 }
 
 // heldWithoutRow reports whether a copy that lacks an edit's record holds the edit, or never will.

@@ -17,7 +17,7 @@ CREATE TABLE edits (
   base INTEGER, -- what its author saw, unless it is frozen
   held_in INTEGER NOT NULL DEFAULT 0, -- a copy of this epoch, or an earlier one, holds it whatever a restore has done to its receipt
   contested INTEGER NOT NULL DEFAULT 0, -- it may have been saved, though it has no receipt
-  applied_in INTEGER, applied_at INTEGER, -- the epoch and position at which it is known to have been
+  applied_in INTEGER, applied_at INTEGER, -- the epoch and position at which it is known to have been. For an arrival, those of the row that its record is from
   pinned BLOB -- of an add from an earlier format: the fields that it is shown on; see formerview.go
 );
 CREATE INDEX edits_by_id ON edits (region, type, id, settled);

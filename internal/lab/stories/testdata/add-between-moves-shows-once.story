@@ -1,3 +1,4 @@
+# The other copy has saved the add, and the first move has taken the record with it.
 put y
 move y B
 user ben
@@ -6,6 +7,6 @@ move y C
 add y n=900
 user ana
 move y A
-clone # trigger
+clone
 user ben
 restore 2
