@@ -161,6 +161,11 @@ func (v *view) isEdited() bool {
 	return v.exists() && len(v.copies) > 0 && slices.ContainsFunc(v.laid, func(e *editRow) bool { return !e.saved && e.heldIn == 0 && e.home() == v.region })
 }
 
+// hasLeftFor reports whether the view shows a row that its table has lost, while another view has a later one.
+func (v *view) hasLeftFor(other *view) bool {
+	return other.exists() && other.succeeds(v) && v.copies[0].departed && !other.copies[0].departed && v.group == v.copies[0].group
+}
+
 // standsInFor reports whether an edit has followed the view's record to a region that is yet to bring it.
 func (v *view) standsInFor(e *editRow) bool { return v.awaited == e.Region && e.heldIn == 0 }
 
@@ -286,7 +291,10 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 			for _, sum := range e.Carries {
 				v.counted = append(v.counted, sum.Mark)
 			}
-			if e.Op == pb.Edit_MOVE && !e.saved && v.exists() && o.views[e.MovedTo].isEdited() {
+			if e.Op == pb.Edit_MOVE && !e.saved && v.hasLeftFor(o.views[e.MovedTo]) { // a rival has made the same move
+				v.restart(record.Record{}, 0)
+				v.movedTo = o.views[e.MovedTo]
+			} else if e.Op == pb.Edit_MOVE && !e.saved && v.exists() && o.views[e.MovedTo].isEdited() {
 				staying[e.number+1] = true // one row cannot show the edits of both, which may be two records
 			} else if e.Op == pb.Edit_MOVE {
 				leaving[e.number+1] = o.sourceOf(e, v)

@@ -1,3 +1,4 @@
+# A rival has made the first move too, and the old row is only kept in view.
 user ben
 move x C
 sync until receipt 1
@@ -9,5 +10,5 @@ move x C
 office move x C
 move x B
 user ana
-sync until table 1 # trigger
-sync until reply 1 # trigger
+sync until table 1
+sync until reply 1
