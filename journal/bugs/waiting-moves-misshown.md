@@ -19,12 +19,17 @@
 
 Two more were found later. An edit between the tablet's own moves went to a row that the next move replaced (9006267, `edit-between-own-moves-stays-with-them`). And a record vanished when a call was withdrawn on its way together with a dependent one (9000568, `withdrawn-premise-leaves-old-row`).
 
-**Open.** Each ends with the next outcomes, and the server is right. They were traced, and no fix was tried.
+**The last four scripts,** and three seeds that broke the store's invariant.
 
-| Seed | Cause |
-|---|---|
-| 1207819, 1300455 | A put behind a move that cannot apply is frozen, or shown on the record as the move's author saw it. An earlier edit that fails is passed on only along the first of two moves |
-| 9107421, 9017605 | Edits that have chosen different rows are [brought together](append-shows-twice-on-returned-record.md) only if none is a create, a delete or a move |
+| Story | Cause | Fix |
+|---|---|---|
+| `moves-beside-rivals` | A rival had made the same move. Ours still took the old row, which was only kept in view | It leaves the later row in its target |
+| `move-behind-one-that-cannot-apply`, `moves-of-deleted-record` | A put on a pending move's record is frozen, and did not take over from an edit that failed beneath it | Such a put is `aborted` |
+| `delete-lies-on-one-of-two-rows` | The model's: it let an edit lie on one of a moved record's two rows, but not a delete | |
+| `parked-edit-leaves-row-of-other-region`, `new-edit-brings-waiting-ones-along`, `settled-create-leaves-append-in-view` | An edit that ended, was made or settled changed which row the others lie on, and that row was not drawn again | Every row of the record's history is |
+
+**Rejected.** Refusing a second move or delete of an id before the first has its receipt. It would have ended three of the four, but forbids moving an order twice offline, and refuses a step in 41 of 331 kept scripts.
+Aborting every frozen put behind a failed edit: that also aborted five kept scripts' puts, which apply rightly.
 
 **Cost.** A record with an edit that finds no row is worked out twice. A change of needs reads the moved records that have unsaved edits.
 

@@ -83,6 +83,23 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 		}
 	}
 	v.history(name).redraft() // only now, since a frozen edit expects what the drafts before it were
+	if at := slices.IndexFunc(removed, func(r removal) bool { return !r.parked }); at >= 0 {
+		v.abortFrozenPuts(name, removed[at].number)
+	}
+}
+
+// abortFrozenPuts fails the unsent puts behind a failed edit that are frozen by a move or a parked call. The rule can miss what those have
+// left to that edit, and they would then neither give their record its fields nor be a problem.
+func (v *verdicts) abortFrozenPuts(name device.RecordName, failed int64) {
+	blurred := v.number("SELECT 1 FROM problems WHERE "+ofRecord+" AND parked", name) == 1
+	for _, e := range v.historyWhere(name, isUnanswered+" AND (op = ? OR base IS NULL AND number > ?)", int(pb.Edit_MOVE), failed).rows {
+		blurred = blurred || e.Op == pb.Edit_MOVE
+		if blurred && e.asked != nil && e.unsent() && e.heldIn == 0 {
+			if rows := v.callRows(e.call); len(rows) > 0 { // the office gets it, as it would if the move failed
+				v.rejectDependent(rows, e.name(), v.handIn(rows, ""))
+			}
+		}
+	}
 }
 
 // undo takes one edit out of what the later ones expect.

@@ -6,5 +6,5 @@ put y
 move y A
 office patch y -log
 sync
-office delete y # trigger
+office delete y
 put y

@@ -8,4 +8,4 @@ user ben
 office move y B
 sync
 retry 1
-restore 1 # trigger
+restore 1

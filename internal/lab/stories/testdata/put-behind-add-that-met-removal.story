@@ -3,7 +3,7 @@ clone
 patch x n=200; delete y
 swap
 put y a=v4
-create x # trigger
+create x
 sync
 swap
 add x n=1400
