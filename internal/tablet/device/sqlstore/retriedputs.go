@@ -10,6 +10,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -52,7 +53,7 @@ func (w *writer) rebased(e Edit, now *editing) Edit {
 		return fieldOf(failed.draft, sumPrefix+f.Name) != nil && now.fields().Get(f.Name).Fingerprint() != fieldOf(failed.draft, f.Name).GetSeen()
 	}
 	changed := slices.DeleteFunc(slices.Clone(failed.draft.Fields), func(f *pb.Field) bool {
-		return f.Name == placeName || strings.HasPrefix(f.Name, sumPrefix) || outdatedSum(f) || onlyCarried(f)
+		return f.Name == placeName || strings.HasPrefix(f.Name, sumPrefix) || outdatedSum(f) || onlyCarried(f) || versions.RemovesUnseen(f)
 	})
 	revised := record.MakeBody(failed.made.Fields).Changes(asked)
 	body := now.record().Body.Patched(record.MakeBody(changed)).Patched(record.MakeBody(revised))

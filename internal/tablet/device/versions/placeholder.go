@@ -36,6 +36,9 @@ func Fingerprint(f record.Field) uint64 {
 	return f.Fingerprint()
 }
 
+// RemovesUnseen reports whether a draft removes a field that its author may never have seen, as that of a put which may be a create does.
+func RemovesUnseen(f *pb.Field) bool { return f.Kind == pb.Field_ABSENT && f.GetSeen() == unknown }
+
 // WithoutPlaceholders returns a record that is fit to be shown.
 func WithoutPlaceholders(r record.Record) record.Record {
 	var kept record.Body
