@@ -70,7 +70,8 @@ func (v *view) sendsOn(e *editRow) bool {
 	if v.exists() {
 		return v.movedTo != nil && e.home() != v.region
 	}
-	return v.movedTo != nil && e.SeenPlace != nil
+	// One whose author saw no record goes along only if it has followed that move before a restore.
+	return v.movedTo != nil && (e.SeenPlace != nil || e.heldIn != 0 && e.origin == v.region && e.Region == v.movedTo.region)
 }
 
 // joinLater returns, by number, the regions for the edits that have found no record, although one that was made on top of them has.
