@@ -22,6 +22,7 @@ type sight struct {
 // question is the latest call of Config.Token for a read.
 type question struct {
 	user     *string         // whom the app had named
+	token    *string         // the last that it had given
 	awaited  context.Context // ends when reads stop waiting for it
 	ended    context.Context // ends when it has returned
 	outdated context.Context // ends when the next read is to ask again, and wait as usual
@@ -81,10 +82,14 @@ func (c *Client) askWhoReads() sqlstore.Reading {
 	}
 	c.users.questioning.Unlock()
 	<-q.awaited.Done()
+	if *named == "" { // a token from before a question that has got none may be the last user's
+		c.users.token.CompareAndSwap(q.token, new(""))
+	}
 	return reading
 }
 
 func (c *Client) ask(ctx context.Context, named *string, patience time.Duration) question {
+	token := c.users.token.Load()
 	awaited, answer := context.WithTimeout(ctx, patience)
 	ended, end := context.WithCancel(ctx)
 	outdated, outdate := context.WithCancel(ctx)
@@ -103,7 +108,7 @@ func (c *Client) ask(ctx context.Context, named *string, patience time.Duration)
 			_, _ = c.followUser(c.current.Load(), false) // or else the next read does
 		}
 	}()
-	return question{named, awaited, ended, outdated}
+	return question{named, token, awaited, ended, outdated}
 }
 
 const (

@@ -75,7 +75,9 @@ func TestReadsShowOnlyWhatTheSignedInUsersTokenCovers(t *testing.T) {
 		if tables := <-changes; !slices.Contains(tables, client.Table{Region: "north", Type: "payroll"}) {
 			t.Errorf("the watch names %v", tables)
 		}
-		a = a.as(client.Config{User: "ana"}).wantPayroll(true).as(client.Config{User: "ben"}).wantPayroll(false).as(client.Config{}).wantPayroll(false).as(config)
+		a = a.as(client.Config{User: "ana"}).wantPayroll(true).as(client.Config{User: "ben"}).wantPayroll(false).as(client.Config{})
+		a.want(wage, "none")
+		a = a.as(config)
 		for _, token := range []string{c.ana, c.ben} { // the app names nobody
 			user.Store(token)
 			site.Eventually("reads follow the token", func() bool { return a.Ready(payroll) == (token == c.ana) })
@@ -160,11 +162,15 @@ func TestAUserWhoHasNeverHadATokenReadsOnlyHisOwnWork(t *testing.T) {
 	if err := a.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
 		t.Fatal(err)
 	}
-	for _, config := range []client.Config{anasToken, {User: "ben"}, {User: "ben", Token: failing}, {}} {
+	for _, config := range []client.Config{anasToken, {User: "ben"}, {User: "ben", Token: failing}} {
 		a = a.as(config)
 		a.want(wage, "none")
 		a.want(seventeen, "none")
 		a.want(his, `pending  {"n":1}`)
+	}
+	a = a.as(client.Config{})
+	if n := a.count("SELECT count(*) FROM records"); n > 0 {
+		t.Errorf("a reader without a name sees %d records", n)
 	}
 	a.as(client.Config{User: "ana", Token: failing}).want(wage, `synced  {"text":"private"}`)
 }
@@ -276,16 +282,17 @@ func TestASlowFailureOfTheCallbackDoesNotKeepTheLastUsersSight(t *testing.T) {
 	})
 }
 
-func TestAnEditThatNamesNobodyIsThatOfWhoeverUsedTheStoreLast(t *testing.T) {
+func TestOnASharedStoreAnEditThatNamesNobodyIsParked(t *testing.T) {
 	t.Parallel()
 	site := siteWithPayroll(t)
 	ana, ben := offline(configFor(site, "ana")), offline(configFor(site, "ben", "north/order"))
-	a := payrollApp(t, configFor(site, "ana")).as(ben).wantPayroll(false).as(client.Config{}).apply(addHours(1))
-	a = a.as(ana).apply(addHours(2)).as(client.Config{}).apply(addHours(3)).wantPayroll(true)
-	calls, err := a.Unsaved()
-	if err != nil || len(calls) != 3 || calls[0].Author != "ben" || calls[2].Author != "ana" {
-		t.Errorf("the calls are %s (%v)", jsonOf(t, calls), err)
+	a := payrollApp(t, configFor(site, "ana")).as(ben).wantPayroll(false).as(client.Config{})
+	if err := a.Apply(addHours(1)); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("an add to a record that it cannot read gave %v", err)
 	}
+	note := order("north", "note")
+	a.apply(client.Put(note, client.Fields{"n": 1})).want(note, `pending  {"n":1}`)
+	a.as(ana).apply(addHours(2)).wantPayroll(true).wantProblems(`parked author_unknown {"n":1} null`)
 }
 
 func TestAQueryMayNameTheViewInCapitals(t *testing.T) {

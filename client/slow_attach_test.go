@@ -205,9 +205,9 @@ func TestASlowAttachKeepsTheUserWhomTheTokenNamed(t *testing.T) {
 	for _, slowToken := range []bool{false, true} {
 		site, ana, _ := pair(t, north)
 		config, token, answer := configFor(site, "ana"), site.Token("ana"), make(chan struct{})
-		var asked atomic.Bool
+		var slow atomic.Bool
 		config.Token = func(context.Context, bool) (string, error) {
-			if !asked.Swap(true) && slowToken {
+			if slow.Swap(false) {
 				<-answer
 			}
 			return token, nil
@@ -217,6 +217,8 @@ func TestASlowAttachKeepsTheUserWhomTheTokenNamed(t *testing.T) {
 			ana.Ready(north)
 		}
 		ana = ana.as(config)
+		ana.Ready(north) // a reader without a token would not find the order
+		slow.Store(slowToken)
 		finish := ana.beginAttach("pole")
 		close(answer)
 		ana.SetUser("ben")

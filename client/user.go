@@ -54,12 +54,12 @@ func (c *Client) SetUser(user string) {
 	o.device.Edited() // so that Live asks for their token
 }
 
-// asAuthor calls save with the signed-in user: "" for whoever was known last, or sqlstore.Undecided if the app is slow or unable to say.
+// asAuthor calls save with the signed-in user: "" for a store's only one, or sqlstore.Undecided if the app is slow or unable to say.
 func (c *Client) asAuthor(save func(author string) error) error {
 	if named := *c.users.named.Load(); named != "" || c.config.Token == nil {
 		// An edit has seen only what reads show.
 		if reading := c.askWhoReads(); named == "" && reading.Shared {
-			named = reading.User
+			named = sqlstore.Undecided
 		}
 		return save(named)
 	}

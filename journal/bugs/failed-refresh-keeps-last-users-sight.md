@@ -12,6 +12,6 @@
 
 **Cost.** Such an app's reads wait up to 50 ms for each call that fails.
 
-**Left.** A slower answer counts as [none](user-without-token-reads-whole-copy.md) until it has come.
+**Left.** A slower answer counted as none, and the last user's sight stayed. [That has been fixed since](user-without-token-reads-whole-copy.md), for stores that have had two users.
 
 **Test.** `TestASlowFailureOfTheCallbackDoesNotKeepTheLastUsersSight`.

@@ -1,19 +1,17 @@
-# A user without a token reads the whole copy
+# A user without a token read the whole copy
 
-**Found by** the fix of [`shared-tablet-users-read-one-copy`](shared-tablet-users-read-one-copy.md). It is narrowed, and still open.
+**Found by** the fix of [`shared-tablet-users-read-one-copy`](shared-tablet-users-read-one-copy.md), and a review of the design.
 
-**How it showed.** The app names a new user while offline, and has no token for him. He read the whole copy, and after a first fix what all known users may read, which is everything if that is only one.
+**How it showed.** An app named nobody, and gave no token in time, so the next user read as the last. On an upgraded store, a user whose scopes were unknown read what all known users may, which is everything if that is nobody.
 
-**Cause.** Nothing on the tablet says what he may read.
+**Cause.** Where nothing said who read, or what they may, the store guessed.
 
-**Fix.** A named user who has never had a token on the tablet reads only his own work: `commonSight` in `sqlstore/sight.go`. A user whose token the store has once seen keeps its scopes offline, so a sole user loses nothing.
-We had first rejected this refusal, since the next shift should start without a link. But it stops only a person's first shift on a tablet, and `Ready` tells the app.
+**Fix.** Once a store has had two users, a reader without a name or a token sees only work that has no author. A token no longer counts after a read has asked for it again and got none. A named user whose scopes are unknown reads only their own work, so `commonSight` is gone. An edit that names nobody is no longer given to the last reader.
 
-**Cost.** An app that signs new users in offline with no token at all shows them no records until it has one.
+**Wrong guesses.** We twice rejected a refusal, since the next shift should start without a link. It still does if the app names the user, and the tablet has once had their token.
 
-**What is left.**
+**Cost.** On a shared tablet, an app that names nobody shows nothing while it has no token. A store of 0.5.0 or earlier cannot read a provider's token before its first sync, and shows the other users nothing until then.
 
-- An app that names nobody, and gives no token in time, reads as its last user. That is just what a sole user's app looks like when it is offline, so a refusal would hide her own records.
-- An upgraded store has not kept its users' scopes, and cannot read a provider's token before a sync with a node of 0.6.0. Those who have sent edits from it, or have such a token, read what all known users may. While it knows nobody's scopes, so does anyone. A refusal would blank shared tablets in the field, for as long as the nodes run 0.5.0.
+**What cannot be fixed.** The first change of user, if the app announces it by neither a name nor a token. The store and the calls are then those of its only user working offline, and a refusal would hide her own records whenever she has no link.
 
-**Tests.** `TestAUserWhoHasNeverHadATokenReadsOnlyHisOwnWork`, `TestAUserWhoseScopesAnUpgradeLeavesUnknownReadsWhatEveryKnownUserMay`.
+**Tests.** `TestOnAStoreThatHasHadTwoUsersAnUnnamedReaderSeesNobodysTables`, `TestAUserWhoHasNeverHadATokenReadsOnlyHisOwnWork`, `TestAUserWhoseScopesAnUpgradeLeavesUnknownReadsNoTable` and `TestOnASharedStoreAnEditThatNamesNobodyIsParked`.

@@ -69,6 +69,10 @@ func TestAnAttachThatEndsLateKeepsItsPlaceAndItsUser(t *testing.T) {
 	succeed(t, tablet, "apply", put)
 	succeed(t, tablet, "setUser", `"ben"`)
 	succeed(t, anas, "finish", "")
+	if his := string(succeed(t, tablet, "unsaved", "").Data); his != "[]" {
+		t.Errorf("the next user has %s", his)
+	}
+	succeed(t, tablet, "setUser", `"ana"`)
 	want("ana's")
 	if unsaved := string(succeed(t, tablet, "unsaved", "").Data); strings.Contains(unsaved, "ben") {
 		t.Errorf("an edit is the next user's: %s", unsaved)
@@ -103,6 +107,7 @@ func TestTheFirstTokenReachesTheAttachThatWaitsForIt(t *testing.T) {
 	succeed(t, tablet, "answerToken", fmt.Sprintf(`{"request": %s, "token": %q}`, request, anasToken))
 	succeed(t, photo, "finish", "")
 	<-signedIn
+	succeed(t, tablet, "setUser", `"ana"`) // he cannot read her edits
 	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		unsaved := string(succeed(t, tablet, "unsaved", "").Data)
 		if strings.Count(unsaved, `"author":"ana"`) == 2 {

@@ -12,7 +12,7 @@ import (
 )
 
 // The engine alone notes nobody's scopes, and so leaves a store as 0.5.0 did.
-func TestAUserWhoseScopesAnUpgradeLeavesUnknownReadsWhatEveryKnownUserMay(t *testing.T) {
+func TestAUserWhoseScopesAnUpgradeLeavesUnknownReadsNoTable(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	tab := newTablet(t, site.Config("ana"), orders)
@@ -28,11 +28,13 @@ func TestAUserWhoseScopesAnUpgradeLeavesUnknownReadsWhatEveryKnownUserMay(t *tes
 			t.Errorf("whether %s reads the orders: %v, and the payroll: %v", user, a, b)
 		}
 	}
-	want("ana's new id", "", true, true)
+	want("ana", "", true, true)
+	want("ana's new id", "", false, false)
+	want("ana's new id", localprovider.Start(t).Token(jwt.MapClaims{"sub": "ana's new id"}), false, false)
 	want("ben", site.Token("ben", "north/order"), true, false)
 	_, err = tab.store.Attribute("ben")
 	must(t, err)
-	want("ana", "", true, false)
-	want("cy", localprovider.Start(t).Token(jwt.MapClaims{"sub": "cy"}), true, false)
+	want("ana", "", false, false)
+	want("cy", localprovider.Start(t).Token(jwt.MapClaims{"sub": "cy"}), false, false)
 	want("dan", "", false, false)
 }

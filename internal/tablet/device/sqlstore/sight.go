@@ -21,13 +21,12 @@ import (
 // Sight is what one user of a shared store may read. A nil one sees everything.
 type Sight struct {
 	user  device.User
-	reads []scopes.Set // each must cover a table
+	reads scopes.Set
 }
 
 // Covers reports whether the user may read a table.
 func (s *Sight) Covers(table record.Table) bool {
-	return s == nil || table.Region == record.FleetRegion ||
-		!slices.ContainsFunc(s.reads, func(set scopes.Set) bool { return !set.Covers(table.Region, table.Type) })
+	return s == nil || table.Region == record.FleetRegion || s.reads.Covers(table.Region, table.Type)
 }
 
 // Shows reports whether the user may read an unsaved or failed edit.
@@ -49,15 +48,15 @@ type grant struct {
 
 // Reading is who reads a store.
 type Reading struct {
-	User   string
-	Shared bool // the copy may have others' records
-	Known  bool // the store can tell which of them the user may read
+	User   string // Undecided if nothing says which of its users it is
+	Shared bool   // the copy may have others' records
+	Known  bool   // the store can tell which of them the user may read
 }
 
 // readerSetting has whoever read or signed in last.
 const readerSetting = "reader"
 
-// ReadAs says who reads from now on, and which token the app gave last. Without either it is whoever read last.
+// ReadAs says who reads from now on, and which token the app gave last. Without either it is the store's user, if it has had only one.
 func (s *Store) ReadAs(user, token string) (_ Reading, err error) {
 	var reader string
 	var shared, known bool
@@ -67,6 +66,11 @@ func (s *Store) ReadAs(user, token string) (_ Reading, err error) {
 		t.setting(readerSetting, &last)
 		holder := device.UserOf(token)
 		reader = cmp.Or(user, holder.ID, last, t.user)
+		if user == "" && holder.ID == "" && t.hasHadOtherUser(reader) {
+			reader, shared = Undecided, true
+			t.setSight(ownSight(device.User{ID: reader, Subject: reader}))
+			return
+		}
 		if reader != last {
 			news[readerSetting] = reader
 		}
@@ -85,13 +89,16 @@ func (s *Store) ReadAs(user, token string) (_ Reading, err error) {
 			}
 		}
 		t.setting("shared", &shared)
-		idOf := t.lastingIDs()
-		shared, known = shared || t.user != "" && idOf(reader) != idOf(t.user), granted != nil
+		names, idOf := device.User{ID: reader, Subject: reader}, t.lastingIDs()
+		if holder.Is(reader) {
+			names = holder
+		}
+		shared, known = shared || t.user != "" && !names.Is(t.user) && idOf(reader) != idOf(t.user), granted != nil
 		var sight *Sight
 		if shared && known {
-			sight = &Sight{granted.User, []scopes.Set{granted.scopes()}}
+			sight = &Sight{granted.User, granted.scopes()}
 		} else if shared {
-			sight = t.commonSight(reader, holder.Is(reader))
+			sight = ownSight(names)
 		}
 		t.setSight(sight)
 	})
@@ -112,20 +119,21 @@ func (g *grant) scopes() scopes.Set {
 	return reads
 }
 
-// commonSight is for a user whose scopes are unknown. One who has a token, or has sent edits under an earlier release,
-// reads what every known user may, so that an upgrade stops no shift. Anyone else reads only their own work.
-func (t *tx) commonSight(user string, hasToken bool) *Sight {
-	sight := &Sight{user: device.User{ID: user, Subject: user}}
+// ownSight is for a user whose scopes are unknown, who reads only their own work.
+func ownSight(user device.User) *Sight { return &Sight{user: user} }
+
+// hasHadOtherUser reports whether anyone but this user has edited, synced or given a token.
+func (t *tx) hasHadOtherUser(user string) (other bool) {
+	t.setting("shared", &other)
+	idOf := t.lastingIDs()
+	other = other || t.user != "" && idOf(user) != idOf(t.user)
+	id := cmp.Or(t.grantOf(user), &grant{User: device.User{ID: idOf(user)}}).User.ID
 	for r := range t.rows("SELECT value FROM settings WHERE name GLOB ?", grantSetting+"*") {
 		var known grant
 		r.json(0, &known)
-		sight.reads = append(sight.reads, known.scopes())
+		other = other || known.User.ID != id
 	}
-	// Until it knows anyone's scopes, the store may have its only user under another name.
-	if len(sight.reads) > 0 && !hasToken && t.number("SELECT 1 FROM chains WHERE author = ?", user) == 0 {
-		sight.reads = make([]scopes.Set, 1)
-	}
-	return sight
+	return other
 }
 
 func (t *tx) grantOf(user string) (g *grant) {
