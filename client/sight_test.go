@@ -220,6 +220,9 @@ func TestNoQueryPassesByTheUsersSight(t *testing.T) {
 		"SELECT id FROM main.records", "SELECT count(*) FROM main.records", "SELECT count(*) FROM Stored", "SELECT count(*) FROM main.stored",
 		"WITH records AS (SELECT * FROM main.records) SELECT fields FROM records", "WITH records AS (SELECT body FROM stored) SELECT * FROM records",
 		"WITH unsynced AS (SELECT body FROM stored) SELECT * FROM unsynced, records r WHERE r.state = 'pending'",
+		"SELECT count(*) FROM stored JOIN (SELECT 'north' AS region) USING (region)", "SELECT count(*) FROM (SELECT '1' AS id) NATURAL JOIN 'STORED'; ",
+		"SELECT count(*) FROM [Main]./**/'stored' JOIN (SELECT 'north' AS region) USING (region)", "SELECT count(*) FROM edits -- of all users",
+		"SELECT (WITH stored AS (SELECT 1) SELECT count(*) FROM stored), count(*) FROM stored",
 	} {
 		rows, err := a.Query(t.Context(), query)
 		if err == nil {
@@ -230,6 +233,7 @@ func TestNoQueryPassesByTheUsersSight(t *testing.T) {
 		"WITH problems AS (SELECT DISTINCT type FROM records) SELECT count(*) FROM problems", "SELECT count(*) FROM records, json_each('[1]')",
 		"WITH stored AS (SELECT DISTINCT type FROM records) SELECT count(*) FROM stored", `WITH "Stored"(n) AS MATERIALIZED (SELECT 1) SELECT count(*) FROM stored`,
 		"WITH records AS (SELECT * FROM temp.records) SELECT count(*) FROM records", "SELECT 1 + count(*) FROM records WHERE state = 'pending'",
+		"SELECT count(main.id) AS stored FROM records main WHERE 'edits' != '' ORDER BY stored;", "SELECT count(*) AS late FROM records /* open",
 	} {
 		if n := a.count(query); n != 1 {
 			t.Errorf("%s gives %d", query, n)

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqltext"
 	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -36,8 +37,31 @@ func (r *reader) restrict() error {
 	})
 }
 
-// withStored matches a query that has a table of its own by that name, which the authorizer cannot tell from the store's.
-var withStored = regexp.MustCompile(`(?i)\bstored\W?\s*(\([^()]*\))?\s*AS\s*(NOT\s+)?(MATERIALIZED\s*)?\(`)
+var errOwnTable = errors.New(`a query may read the view "records", and none of the store's own tables`)
+
+// checkTables refuses the app's SQL if it names a table of the file, of which a count or a join with USING would pass the authorizer.
+// A WITH clause or a column may have the same name. So SQLite decides, by compiling the query beneath broken tables of those names.
+func (r *reader) checkTables(query string) error {
+	lower := strings.ToLower(query)
+	named := slices.DeleteFunc(slices.Clone(r.tables), func(table string) bool { return !strings.Contains(lower, table) })
+	if sqltext.Qualifies(query, named) {
+		return errOwnTable
+	}
+	var shadows []string
+	for _, table := range named {
+		if table != "records" {
+			shadows = append(shadows, sqlite3.QuoteIdentifier(table)+"(a, b) AS (SELECT 1)")
+		}
+	}
+	if len(shadows) == 0 {
+		return nil
+	}
+	stmt, _, err := r.conn.Prepare("WITH " + strings.Join(shadows, ", ") + " SELECT * FROM (" + sqltext.Nestable(query) + ")")
+	if errors.Is(err, sqlite3.ERROR) {
+		return errOwnTable
+	}
+	return errors.Join(err, stmt.Close())
+}
 
 // mayRead reports whether a query may read a column, from within a view if that is not "".
 func (r *reader) mayRead(table, column, schema, view string) bool {
@@ -46,8 +70,8 @@ func (r *reader) mayRead(table, column, schema, view string) bool {
 		return true
 	case r.sight == nil: // a query that reads no column, such as a count, is reported against the table beneath the view
 		return table == "records" || strings.EqualFold(view, "records") || column == ""
-	case column == "": // that may also be a table of a WITH clause
-		return !strings.EqualFold(table, "stored") || r.ownStored && schema == ""
+	case column == "": // that may also be a table of a WITH clause, so it is left to checkTables
+		return true
 	}
 	return view == sightView || schema == "temp" && (table == "records" || table == sightView)
 }

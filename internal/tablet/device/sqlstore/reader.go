@@ -123,7 +123,7 @@ type reader struct {
 	unrestricted bool                     // it runs the store's own statements
 	statements   map[string]*sqlite3.Stmt // those that it has run
 	hinted       bool                     // its query may read the view "unsynced"
-	ownStored    bool                     // its query matches withStored
+	tables       []string                 // the file's, and its views, while there is a sight
 	sight        *Sight                   // of its query
 
 	mu   sync.Mutex
@@ -245,13 +245,17 @@ func (r *reader) forStore(work func(*tx)) error {
 
 // prepare takes the app's SQL, which ends with some parameters of the store's own. The caller closes the statement, also after an error.
 func (r *reader) prepare(query string, args []driver.NamedValue, own int) (*sqlite3.Stmt, error) {
-	r.ownStored = r.sight != nil && withStored.MatchString(query)
 	stmt, rest, err := r.conn.Prepare(query)
 	if err != nil {
 		return nil, err
 	}
 	if stmt == nil || strings.Trim(rest, "; \t\r\n") != "" {
 		return stmt, errReadOnly
+	}
+	if r.sight != nil && !r.hinted {
+		if err := r.checkTables(query); err != nil {
+			return stmt, err
+		}
 	}
 	if wanted := stmt.BindCount() - own; wanted != len(args) {
 		return stmt, fmt.Errorf("the query has %d parameters, and %d values are given", wanted, len(args))

@@ -200,6 +200,10 @@ func (r *reader) followSight() error {
 		switch {
 		case r.sight == nil && next != nil:
 			t.createSightViews()
+			r.tables = nil
+			for table := range t.rows("SELECT lower(name) FROM main.sqlite_schema WHERE type IN ('table', 'view')") {
+				r.tables = append(r.tables, table.ColumnText(0))
+			}
 		case r.sight != nil && next == nil:
 			t.script("DROP VIEW temp.records; DROP VIEW temp." + sightView)
 		}
