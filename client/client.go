@@ -42,7 +42,7 @@ type Config struct {
 	// If it is empty, each Apply asks Token, and an edit whose user it cannot learn may become a problem. SetUser changes it.
 	User string
 
-	// AppVersion goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued.
+	// AppVersion goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued. An unchanged retry keeps its first one.
 	AppVersion string
 
 	// Key encrypts the store: 32 random bytes, which the app keeps in the system's key store. A store without one is encrypted as it is opened.

@@ -5,12 +5,14 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // failedPart is a part of a request whose problem the app is resolving. See request.Origin.
 type failedPart struct {
 	request.Origin
-	made Edit
+	made    Edit
+	version string // of the app that made it
 }
 
 // failedParts has them by their records' type and id.
@@ -46,10 +48,11 @@ func (t *tx) partsOfRequest(call int64) failedParts {
 	for r := range t.rows("SELECT put, tail FROM requests WHERE call = ?", call) {
 		put := r.put(0)
 		edits := t.requestedEdits(&editRow{Edit: Edit{Edit: put}})
-		for _, o := range request.Of(put).Origins(put.Id) {
+		failed := request.Of(put)
+		for _, o := range failed.Origins(put.Id) {
 			if o.Edit < len(edits) { // a repair may have dropped some
 				id := [2]string{edits[o.Edit].Type, edits[o.Edit].Id}
-				parts[id] = append(parts[id], failedPart{o, edits[o.Edit].made()})
+				parts[id] = append(parts[id], failedPart{o, edits[o.Edit].made(), failed.AppVersion})
 			}
 		}
 	}
@@ -66,6 +69,24 @@ func (f failedParts) takeLast(e Edit) (taken []failedPart) {
 	}
 	f[id] = slices.DeleteFunc(f[id], func(p failedPart) bool { return taken != nil && p.Edit == taken[0].Edit })
 	return taken
+}
+
+// versionOf returns the app's version for a request of these edits. If they all repeat failed ones unchanged, they are still in
+// the terms of the version that made those. Otherwise the running app has written the request.
+func (f failedParts) versionOf(edits []Edit, running string) (string, error) {
+	var versions []string
+	for _, e := range edits {
+		parts := f[[2]string{e.Type, e.Id}]
+		at := slices.IndexFunc(parts, func(p failedPart) bool { return p.made.sameEffect(e) })
+		if at < 0 {
+			return running, nil
+		}
+		versions = append(versions, parts[at].version)
+	}
+	if slices.Min(versions) != slices.Max(versions) {
+		return "", wire.Refuse(record.CodeInvalid, "the edits were made by different versions of the app: resolve each call by itself")
+	}
+	return versions[0], nil
 }
 
 // takeRepeated takes out the parts that a new request's edit makes again, and returns them as its origins.

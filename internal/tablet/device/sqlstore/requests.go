@@ -36,13 +36,16 @@ func (w *writer) request(edits []Edit, failed failedParts) (others []Edit) {
 		return edits
 	}
 	others = slices.DeleteFunc(slices.Clone(edits), isRequested)
-	r := w.lastRequest().Next(w.now, w.options.AppVersion)
+	requested := slices.DeleteFunc(slices.Clone(edits), func(e Edit) bool { return !isRequested(e) })
+	version, err := failed.versionOf(requested, w.options.AppVersion)
+	if err != nil {
+		w.fail(err)
+		return nil
+	}
+	r := w.lastRequest().Next(w.now, version)
 	r.Session = uint32(w.session)
 	var content requestContent
-	for _, e := range edits {
-		if !isRequested(e) {
-			continue
-		}
+	for _, e := range requested {
 		r.Repeats = append(r.Repeats, failed.takeRepeated(len(content.edits), e)...)
 		err := w.requestEdit(&r, &content, e)
 		if at := slices.IndexFunc(others, func(other Edit) bool { return other.Region == e.Region }); at >= 0 {
