@@ -487,3 +487,29 @@ func TestARequestCountsOnceOnARowThatACopyOfTheRunningAppHasEditedToo(t *testing
 		a.sync().want(seventeen, row[2]+` p {"hours":7}`)
 	}
 }
+
+func TestARequestThatARowsMarksCannotTellOfIsParkedUntilItsVerdict(t *testing.T) {
+	for name, c := range map[string]struct {
+		verdict, ends string
+	}{"applied": {"", "synced"}, "refused": {"rule", "problem"}} {
+		t.Run(name, func(t *testing.T) {
+			j, a := newJudge(t)
+			a.apply(addHours(2)).sync()
+			sent := j.requests()[0]
+			// A copy of the running app has made 17 further requests.
+			var earlier []int64
+			for i := range int64(16) {
+				earlier = append(earlier, sent.Fields.Number+16-i)
+			}
+			marks := fmt.Sprintf(`{%q:%d,%q:%s}`, sent.Fields.Marker(), sent.Fields.Number+17, sent.Fields.Marker()+request.Earlier, jsonOf(t, earlier))
+			j.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "20", request.MarksField, marks))
+			a.sync().want(seventeen, `problem p {"hours":20}`)
+			a.wantProblems(`parked outcome_unknown {"hours":2} null`)
+			j.decide(sent, c.verdict)
+			a.sync().want(seventeen, c.ends+` p {"hours":20}`)
+			if c.verdict != "" {
+				a.wantProblems(`rejected rule {"hours":2} null`)
+			}
+		})
+	}
+}

@@ -1,14 +1,11 @@
 # copied-process-counts-request-twice
 
-It is fixed but for a remainder, whose script is in `internal/lab/openbugs/testdata`.
-
 - **Found by:** A developer (a model), by reading.
 - **How it shows:** Two copies of one running app add to the same row. One then shows 9 hours for 7, until its verdict comes. The script plays the copy's mark, and copies no process.
 - **Cause:** The copies share their marker, so the row has only the higher number. A store cannot tell whether a number that is not its own comes after its request, and so shows the request.
-- **Fix:** A row also names the last 16 other numbers of each marker, so a store finds its own among them.
+- **Fix:** A row also names the last 16 other numbers of each marker, so a store finds its own among them. If all 16 are the copy's, the row cannot tell. The request is then parked as `outcome_unknown`, and its verdict takes that problem back.
 - **Cost:** The column `grouplog.mark.earlier`. A row that one session has edited several times grows by about 14 bytes for each, up to about 260.
-- **Test:** `TestARequestCountsOnceOnARowThatACopyOfTheRunningAppHasEditedToo` and `TestARowNamesItsLastRequestsThoughAHigherNumberHasApplied`.
-- **Left:** The same, if the copy has 17 further requests applied to that row before the first has its verdict. An exact mark has to grow with their number.
+- **Tests:** `TestARequestCountsOnceOnARowThatACopyOfTheRunningAppHasEditedToo`, `TestARowNamesItsLastRequestsThoughAHigherNumberHasApplied` and `TestARequestThatARowsMarksCannotTellOfIsParkedUntilItsVerdict`.
 
 None of these was built:
 
@@ -19,4 +16,4 @@ None of these was built:
 | Take such a number to include the request | It hides a request that has not applied, as `TestTheMarkOfACopyOfTheStoreHidesNoRequest` forbids |
 | Take it to include a request that is saved, unless the store has met a fork | Wrong for the copy that has not met it, if the other's request came first |
 
-No refusal is open either: the request is sound and applies once, and only a read is wrong, which has to show it or not.
+We first thought that no refusal was open, since a read has to show the request or not. But a problem shows it beside the row.

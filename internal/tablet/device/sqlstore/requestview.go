@@ -14,6 +14,9 @@ import (
 
 const shownRequests = "requested INDEXED BY requested_shown CROSS JOIN requests ON requests.number = request WHERE shown"
 
+// keptMarks is how many earlier numbers of a marker a row names. Behind that many of another copy's, it no longer tells of a request.
+const keptMarks = 16
+
 // lackedEdit is a request's edit that a row does not include.
 type lackedEdit struct {
 	*pb.Edit
@@ -58,12 +61,28 @@ func (t *tx) sortRequests(name device.RecordName, held record.Record) (lacked []
 			if !marked && !t.fromBeforeRestore(name) {
 				included = append(included, r.ColumnInt64(0))
 			}
+		case numbers[0] >= r.ColumnInt64(1) && len(numbers) > keptMarks:
+			t.untold = append(t.untold, r.ColumnInt64(1))
 		case !held.Exists() && (marked || r.ColumnText(3) != name.Region): // a record that was created and has left must not come back
 		case r.null(5) || slices.Contains(stale, held.Hash()):
 			lacked = append(lacked, lackedEdit{r.put(7), r.ColumnInt64(0), r.ColumnText(10), r.ColumnBool(6), r.ColumnBool(11)})
 		}
 	}
 	return lacked, included
+}
+
+// parkUntold makes problems of the requests that a row may or may not include. Their verdicts take those back.
+func (t *tx) parkUntold() {
+	why := &pb.Error{Code: record.CodeOutcomeUnknown, Message: "another copy of this store has edited the record since, and only PostgreSQL's verdict will tell whether the edit has applied"}
+	for ; len(t.untold) > 0 && t.err == nil; t.untold = t.untold[1:] {
+		put := new(editRow)
+		for r := range t.rows("SELECT call, author, put, tail FROM requests WHERE number = ?", t.untold[0]) {
+			put.call, put.author, put.Edit.Edit = r.ColumnInt64(0), r.ColumnText(1), r.put(2)
+		}
+		if t.err == nil {
+			t.newVerdicts().failRequest(put, &pb.Outcome{Rejection: why, Listed: true}, true)
+		}
+	}
 }
 
 // withRequests returns what the app is to see of a record, and in which layer. Edits from before its type was published may lie beneath.
@@ -118,7 +137,7 @@ func (t *tx) redrawAll(query string, args ...any) {
 }
 
 func (t *tx) finishRedrawing() {
-	for len(t.redrawn) > 0 && t.err == nil {
+	for t.parkUntold(); len(t.redrawn) > 0 && t.err == nil; t.parkUntold() {
 		names := t.redrawn
 		t.redrawn = nil
 		for name := range names {

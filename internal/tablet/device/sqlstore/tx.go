@@ -28,6 +28,7 @@ type tx struct {
 	redrawn      map[device.RecordName]bool
 	spared       map[device.RecordName]bool // see sparing.go
 	outlived     map[record.Sequence]bool   // see hasOutlived
+	untold       []int64                    // see parkUntold
 }
 
 // overlayState is what the overlay must know of the engine's state.
