@@ -8,7 +8,7 @@ The cases are `gateways-error-ends-live`, `maintenance-page-ends-live` and `gate
 
 **Cause.** Any JSON with a `code` was taken for a node's refusal, and an unknown code is final. So was a reply that did not parse. Only a node's own JSON could ask for a wait.
 
-**Fix.** An answer is a node's only if its status goes with its code, and for a sync only if a node refuses syncs with that code. Anything else is `unavailable`, as are HTML in answer to any request, and text where a frame should begin. `Retry-After` then sets the least pause, up to five minutes and the caller's patience.
+**Fix.** An answer is a node's only if its status goes with its code, and for a sync only if a node refuses syncs with that code. Anything else is `unavailable`, as are HTML in answer to any request, and text where a frame should begin. `Retry-After` then sets the least pause, up to five minutes and the caller's patience. A proxy's 413 for a request that cannot be split still ends a `Sync`, but not `Live`.
 
 | Rejected | Why |
 |---|---|
@@ -18,4 +18,4 @@ The cases are `gateways-error-ends-live`, `maintenance-page-ends-live` and `gate
 
 **Left.** A gateway that answers 401 with the code `unauthorized` has refused the token in the cluster's own words, and is believed.
 
-**Tests.** `TestAGatewaysAnswerNeverEndsLive`, `TestAGatewaysRetryAfterIsHeeded` and `TestAPageIsNoAnswerToAnyRequest`.
+**Tests.** `TestAGatewaysAnswerNeverEndsLive`, `TestAProxysLimitOnSizeDoesNotEndLive`, `TestAGatewaysRetryAfterIsHeeded` and `TestAPageIsNoAnswerToAnyRequest`.

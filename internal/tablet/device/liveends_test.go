@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -79,6 +82,46 @@ func TestLiveSendsEditsWhileItsOnlyNeedIsUnavailable(t *testing.T) {
 		summary, err := tab.store.Summary()
 		return err == nil && len(summary.Unsaved) == 0
 	})
+}
+
+func TestLiveSendsTheNextUsersEditsWhileItsOnlyNeedIsUnavailable(t *testing.T) {
+	t.Parallel()
+	site, south := siteWithTally(t, 1), record.Table{Region: "south", Type: orders.Type}
+	var down, noticed, signedIn atomic.Bool
+	config, tokens := withOutage(t, site, site.Config("ana"), south.Region, &down), map[bool]string{false: site.Token("ana"), true: site.Token("ben")}
+	config.Observer.Failure = func(string, error) { noticed.Store(true) }
+	config.Token = func(context.Context, bool) (string, error) { return tokens[signedIn.Load()], nil }
+	tab := newTablet(t, config, south)
+	must(t, tab.store.Apply("ben", []sqlstore.Edit{{Region: orders.Region, Edit: edit(pb.Edit_PUT, "report", "1", "", "n", "1")}}))
+	down.Store(true)
+	tab.goLive()
+	site.Eventually("the outage is noticed", noticed.Load)
+	signedIn.Store(true)
+	tab.Edited()
+	site.Eventually("his edit is saved", func() bool {
+		summary, err := tab.store.Summary()
+		return err == nil && len(summary.Unsaved) == 0
+	})
+}
+
+func TestAProxysLimitOnSizeDoesNotEndLive(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var requests atomic.Int64
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requests.Add(1) == 3 {
+			stop()
+		}
+		http.Error(w, "<html>", http.StatusRequestEntityTooLarge)
+	}))
+	defer server.Close()
+	tab := newTablet(t, device.Config{
+		Addresses: []string{server.Listener.Addr().String()}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig, Token: exchange.FixedToken("t"),
+	}, orders)
+	if err := tab.Live(ctx); requests.Load() < 3 || !strings.Contains(err.Error(), "raise its limit") {
+		t.Errorf("Live ended after %d requests: %v", requests.Load(), err)
+	}
 }
 
 func TestLiveOutlastsAChangeOfMostOfTheNeedsThatItMayHave(t *testing.T) {

@@ -31,6 +31,8 @@ func (r *run) recover(ctx context.Context, failure error) error {
 		return err
 	case refused && refusal.Code == wire.CodeTokenExpired && r.outlived():
 		failure = wire.Refuse(wire.CodeUnavailable, "the request has taken longer than its token lasted")
+	case refused && refusal.Foreign && refusal.Code == wire.CodeTooLarge && r.live: // its operator may raise the limit
+		failure = wire.Refuse(wire.CodeUnavailable, "%s", refusal.Message)
 	case refused && (refusal.Code == wire.CodeUnauthorized || refusal.Code == wire.CodeRevoked) && !r.replaced && r.hasOtherToken(ctx, true):
 		r.current, r.replaced = false, true
 		return nil

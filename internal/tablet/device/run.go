@@ -180,7 +180,9 @@ func (r *run) loop(ctx context.Context) error {
 				return err
 			}
 		}
-		if failure != nil && r.live && len(r.outages) > 0 { // new edits may be for a region that works
+		if failure != nil && r.live && len(r.targets) > 0 && r.hasOtherToken(ctx, false) {
+			r.forgetPositions() // the next user must not wait for the last one's sync to end
+		} else if failure != nil && r.live && len(r.outages) > 0 { // new edits may be for a region that works
 			if _, err := r.takeUpEdits(ctx); err != nil {
 				return err
 			}
