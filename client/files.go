@@ -76,7 +76,7 @@ func (c *Client) openFiles(o *opening) (*attach.Cache, error) {
 	config := attach.Config{
 		Store: sqlstore.Options{Key: c.config.Key}, Limit: c.config.Files.CacheBytes, MeteredLimit: c.config.Files.MeteredBytes,
 		Retain: c.config.forEngine().Retain, Patience: c.config.Patience, Token: c.config.Token, Connect: o.device.ConnectWith, Epoch: o.device.Epoch,
-		Uses: o.store.FileUses, Lost: o.store.ReportLostFiles,
+		Uses: o.store.FileUses, Lost: o.store.ReportLostFiles, Borrow: o.store.LendRoom,
 	}
 	if progress := c.config.Files.Progress; progress != nil {
 		config.Changed = func(s attach.Status) { progress(fileStatusOf(s)) }

@@ -18,4 +18,4 @@ A flag in the store makes the next opening finish after a kill.
 **Cost.** Up to 11.5 MiB more on the disk, written once, and new edits are refused that much sooner. One more look at the free space for each receipt.
 On a short disk a query can see some of a receipt's records as saved, and others as still pending.
 
-**What is left.** A failed call needs more, since its values are copied into its problems: see [`refusal-outgrows-spare-file`](bugs/refusal-outgrows-spare-file.md).
+**Since then,** the file also holds [room for refusals](bugs/refusal-outgrows-spare-file.md), and [takes its room back](bugs/disk-filled-twice-locks-edits-in.md) after each write.

@@ -1,11 +1,20 @@
-# A disk that is filled twice keeps the edits in
+# A disk that was filled twice kept the edits in
 
-**Found by** an independent tester (a model), as a lead: 15 of 18 runs left edits unsent. A second model scripted it. It is open.
+**Found by** an independent tester (a model), as a lead: 15 of 18 runs left edits unsent. A second model scripted it.
 
-**How it shows.** Something else fills the disk, the library gives its spare file up, and that room is taken too. Each sync then fails with `ErrDiskFull`, though the manual says that uploads still work. Nothing is lost.
+**How it showed.** Something else filled the disk, the library gave its spare file up, and that room was taken too. Each sync then failed with `ErrDiskFull`. Nothing was lost.
 
-**Cause.** By reading: a sync must write to the store before it sends, and the spare file serves once. [The fix for browsers](quota-filled-twice-locks-edits-in.md) is in their own storage layer.
+**Cause.** A sync must write to the store before it sends, and the spare file served once.
 
-**No fix was tried.**
+**Fix.** The spare file lends its room for one transaction, of the store or of the attachments, and takes back what is left once the log is emptied: `dbfile.Spare`. Browsers keep [their own fix](quota-filled-twice-locks-edits-in.md), since the last of a quota is also the app's.
 
-**Test.** The open bug's script, which fails as expected. Its disk is simulated.
+| Rejected | Why |
+|---|---|
+| A log that keeps its length | A receipt also grows the file, and an opening needs the log's index and some small files |
+| Giving room up when a write fails, beneath SQLite | The log's index and those files are not written there |
+
+**Cost.** One more look at the free space for each write, which a busy machine does not show: an edit took 1.3, 3.5 and 1.6 ms before, and 1.5, 1.8 and 1.5 ms after. On a full disk, each write also fills the lent part with zeros again.
+
+**Left.** A program that writes at the very moment of a transaction can take some of the lent room, and so can one that runs after the app was killed in that moment.
+
+**Test.** `TestEditsAndFilesLeaveADiskThatIsFilledAgainAndAgain`, on a simulated disk. On a real one of 128 MiB that was filled 24 times between eight starts, the file went from 4,096 to 4,024 KiB, and all edits were sent.

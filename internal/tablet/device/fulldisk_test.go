@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -14,7 +15,9 @@ import (
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/attach"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
@@ -24,8 +27,10 @@ import (
 // fill has something else take all but so many bytes.
 func (d smallDisk) fill(t *testing.T, left int64) {
 	free, _, err := d.space("")
-	video := filepath.Join(d.dir, "video")
-	must(t, errors.Join(err, os.WriteFile(video, nil, 0o600), os.Truncate(video, free-left)))
+	must(t, err)
+	video, err := os.CreateTemp(d.dir, "video")
+	must(t, err)
+	must(t, errors.Join(video.Truncate(max(free-left, 0)), video.Close()))
 }
 
 func (tab *tablet) count(where string) (n int) {
@@ -145,8 +150,9 @@ func TestLargeCallsAreRefusedOnAFullDisk(t *testing.T) {
 	for _, c := range []struct {
 		calls, size int
 		reopened    bool
-	}{{1, 1 << 20, false}, {1, 600 << 10, true}, {20, 300 << 10, true}} {
-		disk := smallDisk{vfs.Find(""), t.TempDir(), 1 << 30}
+		disk        int64
+	}{{1, 1 << 20, false, 1 << 30}, {1, 600 << 10, true, 1 << 30}, {20, 300 << 10, true, 1 << 30}, {1, 1 << 20, false, 32 << 20}} {
+		disk := smallDisk{vfs.Find(""), t.TempDir(), c.disk}
 		tab := disk.open(t, config)
 		for i := range c.calls {
 			_, err := tab.store.Enqueue(orders.Region, devicetest.Noise(orders.Type, fmt.Sprint(i), "", c.size))
@@ -180,5 +186,84 @@ func TestTheRoomForRefusalsIsGivenBackAfterTheSync(t *testing.T) {
 	after, err := os.Stat(tab.store.Path() + "-spare")
 	if must(t, err); after.Size() > before.Size()/2 {
 		t.Errorf("the spare file had %d bytes, and has %d", before.Size(), after.Size())
+	}
+}
+
+func TestEditsAndFilesLeaveADiskThatIsFilledAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	site, disk := devicetest.NewSite(t, 1), smallDisk{vfs.Find(""), t.TempDir(), 1 << 30}
+	config := site.Config("ana")
+	config.Observer.Request = func(string, *pb.SyncRequest, []*device.Upload) { disk.fill(t, 0) }
+	var tab *tablet
+	var files *attach.Cache
+	open := func() {
+		tab = disk.open(t, config)
+		files = attach.New(tab.path, attach.Config{
+			Store: sqlstore.Options{VFS: disk.dir, Space: disk.space}, Borrow: tab.store.LendRoom,
+			Connect: tab.ConnectWith, Token: config.Token, Epoch: tab.Epoch, Uses: tab.store.FileUses,
+		})
+	}
+	put := func(id any) error {
+		return tab.store.Apply("ana", []sqlstore.Edit{{Region: orders.Region, Edit: edit(pb.Edit_PUT, orders.Type, fmt.Sprint(id), "")}})
+	}
+	open()
+	for i := range 20 {
+		must(t, put(i))
+	}
+	_, err := files.Add(strings.NewReader("a photo"), "ana")
+	must(t, err)
+	for round := range 5 {
+		must(t, errors.Join(files.Close(), tab.store.Close()))
+		disk.fill(t, 0)
+		open()
+		disk.fill(t, 0)
+		_ = put(fmt.Sprint("late", round)) // it may be refused
+		disk.fill(t, 0)
+	}
+	tab.sync(site.Ctx)
+	disk.fill(t, 0)
+	session := files.Session()
+	defer session.Close()
+	must(t, session.Send(site.Ctx))
+	summary, err := tab.store.Summary()
+	unsent, filesErr := files.CountUnsent()
+	if must(t, errors.Join(err, filesErr, files.Close())); len(summary.Unsaved) > 0 || unsent > 0 {
+		t.Errorf("%v edits and %d files are left", summary.Unsaved, unsent)
+	}
+}
+
+func TestEveryEditThatADiskTakesHasRoomForItsRefusal(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	for n, c := range []struct{ disk, size, records int }{{4 << 20, 20 << 10, 100}, {32 << 20, 1 << 20, 20}, {32 << 20, 300 << 10, 1}, {96 << 20, 3 << 20, 20}} {
+		// The costliest refusal is of a patch whose record has left the token's scopes, since its call is also handed in.
+		table, config := record.Table{Region: fmt.Sprint("crew", n), Type: "order"}, site.Config("ana")
+		config.Token = exchange.FixedToken(site.Token("ana", table.Region+"/*"))
+		id := func(i int) string { return fmt.Sprint(n, "-", i%c.records) }
+		for i := range c.records {
+			site.Write(table.Region, edit(pb.Edit_PUT, table.Type, id(i), ""))
+		}
+		disk, calls := smallDisk{vfs.Find(""), t.TempDir(), int64(c.disk)}, 0
+		tab := disk.open(t, config)
+		must(t, tab.SetNeeds(whole(table)))
+		tab.sync(site.Ctx)
+		for ; ; calls++ {
+			patch := devicetest.Noise(table.Type, id(calls), "", c.size)
+			patch.Op = pb.Edit_PATCH
+			err := tab.store.Apply("ana", []sqlstore.Edit{{Region: table.Region, Edit: patch}})
+			if errors.Is(err, device.ErrDiskFull) {
+				break
+			}
+			must(t, err)
+		}
+		for i := range c.records {
+			site.Write(table.Region, &pb.Edit{Op: pb.Edit_MOVE, Type: table.Type, Id: id(i), MovedTo: "elsewhere"})
+		}
+		disk.fill(t, 0)
+		_, err := tab.Sync(site.Ctx)
+		if summary, _ := tab.store.Summary(); err != nil || summary.Problems != calls || calls*c.size < c.disk/12 {
+			t.Errorf("%+v takes %d calls, and leaves %d problems: %v", c, calls, summary.Problems, err)
+		}
 	}
 }

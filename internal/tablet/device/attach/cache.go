@@ -47,8 +47,9 @@ type Config struct {
 	Token        func(ctx context.Context, expired bool) (string, error)
 	Epoch        func() uint64 // the cluster's, as of the last sync
 	Uses         func() ([]sqlstore.FileUse, error)
-	Lost         func() error // tells the app that damage may have taken files of which no row is left
-	Changed      func(Status) // optional
+	Lost         func() error             // tells the app that damage may have taken files of which no row is left
+	Changed      func(Status)             // optional
+	Borrow       func() (giveBack func()) // optional: the store's LendRoom
 }
 
 // Cache is safe for concurrent use.
@@ -78,6 +79,9 @@ func New(storePath string, config Config) *Cache {
 	if config.Store.Space == nil {
 		config.Store.Space = dbfile.Space
 	}
+	if config.Borrow == nil {
+		config.Borrow = func() func() { return func() {} }
+	}
 	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}, renewed: map[string]time.Time{}, goneBefore: map[string]int64{}}
 	c.flow.init()
 	return c
@@ -87,6 +91,7 @@ func New(storePath string, config Config) *Cache {
 func (c *Cache) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer c.config.Borrow()() // for the last checkpoint, and to keep the room that closing frees
 	c.closed = true
 	return c.disconnect()
 }

@@ -106,10 +106,11 @@ func (c *Cache) transactLocked(mode mode, work func(*db)) error {
 	if c.closed {
 		return sqlstore.ErrClosed
 	}
+	if c.conn == nil && mode == ifAny && !c.file.Exists() {
+		return nil
+	}
+	defer c.config.Borrow()()
 	if c.conn == nil {
-		if mode == ifAny && !c.file.Exists() {
-			return nil
-		}
 		if err := c.connect(); err != nil {
 			return fmt.Errorf("open %s: %w", c.file.Path, err)
 		}

@@ -43,7 +43,7 @@ func (e *editRow) unsent() bool { return e.upload == 0 && !e.saved }
 
 func (t *tx) insertEdit(e *editRow) {
 	s := device.Summarize(e.Edit.Edit)
-	t.queued.Add(int64(s.Size))
+	t.noteQueued(int64(s.Size))
 	t.exec(`INSERT INTO edits (number, call, span, region, type, id, key, op, size, decides, goes_to, author, time_ms, nonce, hops, upload, epoch, position, base, held_in)
 		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, nullif(?, ''), ?, ?, ?, ?, nullif(?, 0), ?, ?, nullif(?, 0), ?)`,
 		e.number, e.call, e.span, e.table(), e.Id, e.key, int(e.Op), s.Size, s.Decides || e.decides, cmp.Or(s.GoesTo, e.goesTo), e.author, e.time.UnixMilli(), e.nonce,

@@ -239,6 +239,7 @@ func (t *tx) signIn(user string) {
 // Either clock may be wrong, now or when an upload was acknowledged, so both must agree that it is old.
 func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) error {
 	var expired []record.Sequence
+	var undated []int64
 	err := s.writeSparing(durable, func(t *tx) {
 		t.saveSetting("synced", deviceTime)
 		t.release("1")
@@ -247,13 +248,15 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 		t.dropSendings()
 		t.clearShelf()
 		t.dropCounted()
-		t.countQueued()
 		if serverTime.IsZero() {
 			return
 		}
 		now, serverNow := deviceTime.UnixMilli(), serverTime.UnixMilli()
+		t.exec("UPDATE uploads SET device_ms = ?, server_ms = ? WHERE retained = 1 AND server_ms IS NULL", now, serverNow)
+		for r := range t.rows("SELECT call FROM hand_ins WHERE retained = 1 AND server_ms IS NULL") {
+			undated = append(undated, r.ColumnInt64(0))
+		}
 		for _, table := range []string{"uploads", "hand_ins"} {
-			t.exec("UPDATE "+table+" SET device_ms = ?, server_ms = ? WHERE retained = 1 AND server_ms IS NULL", now, serverNow)
 			// A clock that ran far ahead at the time must not keep a row for ever. A time in the future is reset to now once the other clock (the device's or the server's) shows that the retention has passed.
 			t.exec("UPDATE "+table+` SET device_ms = min(device_ms, ?1), server_ms = min(server_ms, ?2)
 				WHERE retained = 1 AND (device_ms > ?1 AND server_ms <= ?2 - ?3 OR server_ms > ?2 AND device_ms <= ?1 - ?3)`, now, serverNow, retain.Milliseconds())
@@ -264,13 +267,18 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 			expired = append(expired, record.Sequence(r.unsigned(0)))
 		}
 	})
+	for ; err == nil && len(undated) > 0; undated = undated[1:] { // one at a time, since that rewrites its edits
+		err = s.write(lazy, func(t *tx) {
+			t.exec("UPDATE hand_ins SET device_ms = ?, server_ms = ? WHERE call = ?", deviceTime.UnixMilli(), serverTime.UnixMilli(), undated[0])
+		})
+	}
 	for ; err == nil && len(expired) > 0; expired = expired[1:] {
 		err = s.write(lazy, func(t *tx) { t.expire(expired[0]) })
 	}
 	if err != nil {
 		return err
 	}
-	defer s.keepSpare() // for the file's new size
+	defer func() { _ = s.read((*tx).countQueued) }() // the next sync counts again
 	defer s.forgetDeleted()
 	return cmp.Or(s.shrink(), s.drawUndrawn())
 }

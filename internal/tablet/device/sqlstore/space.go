@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
@@ -16,7 +15,7 @@ import (
 // and a reserve: downloads leave enough for the app's edits, and edits enough for receipts and purges.
 const (
 	pageSize        = 4096
-	editReserve     = 384 << 10
+	editReserve     = dbfile.LeastRoom
 	downloadReserve = 32 << 20 // or an eighth of a smaller disk
 	// batchBytes is what a purge deletes in one transaction. It overwrites each page that it frees, so it needs that much of the reserve.
 	batchBytes = 128 << 10
@@ -24,13 +23,7 @@ const (
 	ampleSpace = 64 << 20
 
 	spareSuffix = "-spare"
-	// spareMargin keeps the spare file from being made and given up by turns.
-	spareMargin = 3 << 20
 	spareStep   = 256 << 10
-
-	// A refusal overwrites an edit's values, and copies them into its problem, outcome and draft: first in the log, and then in the file.
-	refusalFactor  = 6
-	refusalReserve = refusalFactor * wire.MaxUploadSize
 )
 
 // DownloadReserve returns what a download leaves free on a disk of this size.
@@ -55,44 +48,40 @@ func ExtraReserve(path string, total int64) int64 {
 	return max(min(fileSize(path), total/32, most)-dbfile.SpareSize, 0) / spareStep * spareStep
 }
 
-// keepSpare holds some disk space in a file of its own while there is plenty, and gives it up when there is less than that.
-// Then a store still opens and uploads after something else has filled the disk.
+// backlog is the bytes of the edits without a receipt, and of those that have got one since a sync last ended.
+type backlog struct{ all, largest int64 } // the second is of one call
+
+// refusalRoom returns what it takes to store their refusals. The call that is being refused needs its copies in the log too.
+func (b backlog) refusalRoom() int64 {
+	return (dbfile.RefusalCopies*b.all + 3*b.largest) / spareStep * spareStep
+}
+
+// spareSizes returns the room to keep beyond the least, as Spare.Keep takes it. A refusal can use both parts.
+func (s *Store) spareSizes(total int64) (extra, refusals int64) {
+	extra = ExtraReserve(s.file.Path, total)
+	return extra, max(s.queued.refusalRoom()-dbfile.SpareSize-extra, 0)
+}
+
+// keepSpare must be called with the mutex held, once the store is open.
 func (s *Store) keepSpare() {
-	free, total, err := s.space()
-	if err != nil || total == 0 {
-		return
-	}
-	path, extra := s.file.Path+spareSuffix, ExtraReserve(s.file.Path, total)
-	size, wanted := fileSize(path), dbfile.SpareSize+extra
-	// The part for refusals is given up first, as soon as the disk has no other room for them.
-	more := (min(refusalFactor*s.queued.Load(), refusalReserve, total/32) - wanted) / spareStep * spareStep
-	if more > 0 && free+size-wanted-more > spareMargin+extra+more {
-		wanted += more
-	}
-	switch missing := wanted - size; {
-	case free < editReserve+extra:
-		_ = os.Remove(path) // it may be gone already
-	case missing > 0 && free-missing > spareMargin+extra:
-		_ = appendZeros(path, missing) // the next edit or sync tries again
-	case missing < 0:
-		_ = os.Truncate(path, wanted) // likewise
+	if _, total, err := s.space(); err == nil {
+		s.spare.Keep(s.spareSizes(total))
 	}
 }
+
+// LendRoom lets the attachments' database write on a disk that something else has filled. See Spare.Lend.
+func (s *Store) LendRoom() (takeBack func()) { return s.spare.Lend(false) }
 
 func (t *tx) countQueued() {
-	t.queued.Store(t.number("SELECT sum(size) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered))
+	for r := range t.rows("SELECT sum(size), max(size) FROM (SELECT sum(size) AS size FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " GROUP BY call)") {
+		t.queued = backlog{r.ColumnInt64(0), r.ColumnInt64(1)}
+	}
+	t.keepSpare() // also for the file's size
 }
 
-func appendZeros(path string, n int64) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	zeros := make([]byte, 256<<10)
-	for at, end := fileSize(path), fileSize(path)+n; at < end && err == nil; at += int64(len(zeros)) {
-		_, err = file.WriteAt(zeros[:min(end-at, int64(len(zeros)))], at)
-	}
-	return errors.Join(err, file.Close())
+func (t *tx) noteQueued(size int64) {
+	t.queued.all += size
+	t.queued.largest = max(t.queued.largest, t.queued.all-t.queuedBefore.all)
 }
 
 // checkRoom fails the transaction unless the disk has room for it. It reports whether space is short.
@@ -103,21 +92,19 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 		return false
 	}
 	growth := max(t.number("PRAGMA page_count")*pageSize-fileSize(t.file.Path), 0)
-	if free-growth > ampleSpace {
-		return false
-	}
-	if mode&(grows|download) == 0 {
-		return true
-	}
-	reserve := editReserve + ExtraReserve(t.file.Path, total)
-	if mode&download != 0 {
-		reserve = DownloadReserve(total)
+	queuedMore := t.queued.refusalRoom() > t.queuedBefore.refusalRoom()
+	short = free-growth <= ampleSpace+t.queued.refusalRoom()
+	if !short || mode&(grows|download) == 0 {
+		return short
 	}
 	t.fail(t.conn.CacheFlush())
 	free, _, err = t.space()
 	t.fail(err)
-	if growth > free || growth > 0 && free+fileSize(t.file.Path+"-wal")-growth < reserve {
-		t.fail(fmt.Errorf("%w: %d kB are left, which the store keeps for sending edits and deleting records", device.ErrDiskFull, (free+fileSize(t.file.Path+"-wal"))>>10))
+	extra, refusals := t.spareSizes(total)
+	left := free + fileSize(t.file.Path+"-wal") - growth
+	lacksReserve := left+t.spare.Size() < editReserve+extra+refusals || mode&download != 0 && left < DownloadReserve(total)
+	if growth > free || (growth > 0 || queuedMore) && lacksReserve {
+		t.fail(fmt.Errorf("%w: %d kB are left, which the store keeps for sending edits and deleting records", device.ErrDiskFull, (left+growth+t.spare.Size())>>10))
 	}
 	return true
 }
@@ -133,6 +120,7 @@ func (s *Store) tryEmptyLog() error {
 		return nil
 	}
 	defer s.restamp()()
+	defer s.spare.Lend(false)()
 	return s.explain(dbfile.EmptyLog(s.conn))
 }
 

@@ -71,6 +71,7 @@ type Store struct {
 	models  openModels // used only while writing
 	options Options
 	file    dbfile.File
+	spare   dbfile.Spare
 	lock    io.Closer
 	session uint64
 	health  health
@@ -78,7 +79,6 @@ type Store struct {
 	queries queries
 	reads   versions.Reads
 	sight   atomic.Pointer[Sight]
-	queued  atomic.Int64 // the bytes of the edits without a receipt, and of those that have got one since a sync last ended
 
 	staging sync.Mutex // taken before mu
 	buffer  *buffer
@@ -86,6 +86,7 @@ type Store struct {
 	mu          sync.Mutex
 	inherited   int64 // the last edit that another copy of the store may have
 	user        string
+	queued      backlog
 	awaited     int64          // the first edit whose author the app has been asked for; 0 if no answer is due
 	listed      int64          // the last problem that the app may have been shown
 	erasing     bool           // it is about to be erased
@@ -166,6 +167,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFile() (err error) {
+	defer s.spare.Close()
 	s.staging.Lock()
 	_ = s.flush() // what is lost is downloaded again
 	s.dropBuffer()
@@ -177,6 +179,7 @@ func (s *Store) closeFile() (err error) {
 	if s.conn == nil {
 		return nil
 	}
+	defer s.spare.Lend(false)()
 	err = s.disconnect()
 	if err == nil {
 		s.saveHealth()

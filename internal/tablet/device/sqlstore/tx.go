@@ -23,7 +23,8 @@ type tx struct {
 	overlayState overlayState          // the needs and groups as the transaction leaves them
 	changed      map[record.Table]bool // what the app can see of these has changed
 	notedFiles   bool
-	reached      versions.Moment      // if it has events; see pasts.go
+	reached      versions.Moment // if it has events; see pasts.go
+	queuedBefore backlog
 	rowsBefore   map[int64]indexedRow // by rowid, the changed rows as the search indexes still have them
 	redrawn      map[device.RecordName]bool
 	spared       map[device.RecordName]bool // see sparing.go
@@ -63,12 +64,14 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 	}
 	t := &tx{Store: s, overlayState: overlayState{s.needs, func(table record.Table) device.Groups { return s.groups[table] }}}
 	t.outlived = map[record.Sequence]bool{}
-	user, queued := s.user, s.queued.Load()
-	if mode != readOnly {
-		defer s.restamp()() // a commit may end with a checkpoint
-	}
+	user := s.user
+	t.queuedBefore = s.queued
 	if mode&durable != 0 {
-		s.keepSpare() // something else may have filled the disk
+		s.keepSpare()
+	}
+	if mode != readOnly {
+		defer s.spare.Lend(mode&(grows|download) == 0)()
+		defer s.restamp()() // a commit may end with a checkpoint
 	}
 	short, err := t.run(mode, work)
 	committed := s.committed
@@ -79,12 +82,12 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 	}
 	err = s.explain(err)
 	if err != nil {
-		s.queued.Store(queued)
+		s.queued = t.queuedBefore
 	}
 	if short || errors.Is(err, device.ErrDiskFull) {
-		s.keepSpare()
 		s.emptyLog()
-	} else if refusalFactor*(s.queued.Load()-queued) > spareStep { // smaller edits are left to the next one
+	}
+	if s.queued.refusalRoom() > t.queuedBefore.refusalRoom() {
 		s.keepSpare()
 	}
 	if err != nil {
