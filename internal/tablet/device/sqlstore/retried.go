@@ -23,6 +23,10 @@ func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
 		return nil
 	}
 	problems := t.problemsWhere("number IN (SELECT value FROM json_each(?))", asJSON{numbers})
+	for i, p := range problems {
+		// The office may have applied it under 0.5.0, which left no mark on the record. Only that release's problems name no edit.
+		problems[i].inDoubt = p.inDoubt || p.Edit.Repeats == 0 && knownToOffice(p.Outcome)
+	}
 	t.nameLostParts(problems)
 	// A call that has failed in its first receipt would vacate its upload only as the epoch ends.
 	uploads := slices.DeleteFunc(t.uploads("retained"), func(u *device.Upload) bool {
