@@ -72,7 +72,7 @@ type Upload struct {
 	Unoffered    bool         `json:",omitempty"` // with Lost: it has not been sent since. Earlier formats did not note that
 	Unanswered   bool         `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that
 	Refused      bool         `json:",omitempty"` // a restored cluster has refused it whole, so a store that keeps problems retains it, only to probe for it; see lost.go
-	FormerHolder string       `json:",omitempty"` // its author, whose login has passed to another since it was saved. It is then treated as Refused
+	FormerHolder string       `json:",omitempty"` // its author, whose login has passed to another since it was saved, or the store's word for none. It is then treated as Refused
 	FailedFirst  []int64      `json:",omitempty"` // with Reoffered: the calls that failed in its first receipt, or followed their records from it, and that no copy saved in it in an earlier epoch
 	Dependencies []Dependency `json:",omitempty"` // see pipeline.go
 	Writer       uint64

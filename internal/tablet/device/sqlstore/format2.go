@@ -3,7 +3,6 @@ package sqlstore
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -29,8 +28,6 @@ CREATE INDEX late_by_id ON late (type, id);`
 // mendUnsent puts right the unsent edits of format 2, as far as the store can tell what happened to them.
 // Where it cannot be sure, both values are kept, one of them in a problem.
 func (t *tx) mendUnsent() {
-	var synced time.Time
-	t.setting("synced", &synced)
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND upload IS NULL") {
 		edits := t.edits("region = ? AND type = ? AND id = ? AND settled = 0", name)
 		if len(edits) == 0 { // their values lay on a damaged page
@@ -39,7 +36,7 @@ func (t *tx) mendUnsent() {
 		shown := t.inCopy(name)
 		for i, e := range edits {
 			unsent := e.upload == 0 && !e.saved && shown.exists()
-			if unsent && e.asked != nil && t.mayHaveLostBase(e, synced) {
+			if unsent && e.asked != nil && t.mayHaveLostBase(e) {
 				t.reportUnmet(e, shown.record().Body)
 			}
 			if unsent && i == 0 && t.wasHidden(name, e) {
@@ -52,14 +49,13 @@ func (t *tx) mendUnsent() {
 }
 
 // mayHaveLostBase reports whether a put may have left fields to an earlier edit which has since failed or been withdrawn.
-// A withdrawal leaves only a gap in the numbers, and after a whole sync a download is by far the likelier cause of a difference.
-func (t *tx) mayHaveLostBase(put *editRow, synced time.Time) bool {
-	return t.number("SELECT 1 FROM problems WHERE region = ? AND type = ? AND id = ? AND call < ?", put.name(), put.call) == 1 ||
-		put.time.After(synced) && t.number("SELECT count(*) FROM edits WHERE number <= ?", put.number) < put.number
+// That leaves only a gap in the numbers.
+func (t *tx) mayHaveLostBase(put *editRow) bool {
+	return t.number("SELECT count(*) FROM edits WHERE number <= ?", put.number) < put.number
 }
 
 // reportUnmet makes a problem of the fields that a put asks for and will not set. They are not added to the put:
-// a sync that was cut leaves no trace, so the values in their place may be another writer's, which the put must not undo.
+// the values in their place may be another writer's, which the put must not undo.
 func (t *tx) reportUnmet(put *editRow, shown record.Body) {
 	named := func(f *pb.Field) bool { return fieldOf(put.Edit.Edit, f.Name) != nil }
 	if lost := slices.DeleteFunc(shown.Changes(record.MakeBody(put.asked.Fields)), named); len(lost) > 0 {
@@ -124,6 +120,36 @@ func (t *tx) mendClaims() {
 	for _, u := range q.Pending {
 		if at := slices.IndexFunc(q.Chains, func(c device.Chain) bool { return c.ChainID == u.ChainID }); u.Claim && at >= 0 {
 			u.Covers = device.Cover{Writer: q.Chains[at].Writer, Last: t.lastEdit()}
+			t.saveUpload(u)
+		}
+	}
+}
+
+// parkRequeued is for a store that may have heard an order to erase. Format 2 then dismissed its problems and queued each as a call
+// of its own, with nothing to tell those from new work. They must not apply if the order has been withdrawn.
+func (t *tx) parkRequeued() {
+	if t.number("SELECT seq > (SELECT count(*) FROM problems) FROM sqlite_sequence WHERE name = 'problems'") == 0 {
+		return
+	}
+	v := t.newVerdicts()
+	for _, e := range t.edits(isUnanswered + " AND call IN (SELECT call FROM edits GROUP BY call HAVING count(*) = span)") {
+		if e.number == e.call {
+			v.park(v.callRows(e.call), &pb.Error{Code: record.CodeOutcomeUnknown, Message: "an earlier release may have queued this edit again after it had failed, so it was not sent"})
+		}
+	}
+	v.finish()
+}
+
+// unoffered stands in Upload.FormerHolder for one that is only probed for, though it is still its author's.
+const unoffered = "\x01unoffered"
+
+// stopOffering is for the saved uploads that could not be offered to a restored cluster as they were made, or be shown meanwhile.
+// Format 2 has purged parts of calls without a trace, and has kept no record of which copy holds an absent user's edits.
+func (t *tx) stopOffering() {
+	for _, u := range t.uploads("retained OR description ->> '$.Reoffered'") {
+		lacksEdits := t.number("SELECT count(*) FROM edits WHERE number IN (SELECT value FROM json_each(?))", asJSON{u.Edits}) < int64(len(u.Edits))
+		if lacksEdits || u.Reoffered && u.Author != t.user {
+			u.FormerHolder, u.Refused = unoffered, true
 			t.saveUpload(u)
 		}
 	}

@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"math"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -52,8 +53,14 @@ func (t *tx) disinherit(login, holder string, end int64) {
 func (v *verdicts) parkDisinherited(u *device.Upload) {
 	rows := v.lostWith(u.ID)
 	for _, e := range rows {
-		e.author = u.FormerHolder
+		if u.FormerHolder != unoffered {
+			e.author = u.FormerHolder
+		}
 	}
-	v.park(rows, &pb.Error{Code: CodeAuthorUnknown, Message: "a restore has lost this edit, and its author's login may have passed to someone else: its author should make it again"})
+	why := &pb.Error{Code: CodeAuthorUnknown, Message: "a restore has lost this edit, and its author's login may have passed to someone else: its author should make it again"}
+	if u.FormerHolder == unoffered {
+		why = &pb.Error{Code: record.CodeLostByRestore, Message: "a restore has lost this edit, of which an earlier release has kept too little to send it again"}
+	}
+	v.park(rows, why)
 	v.handInEscrowed(rows)
 }

@@ -77,7 +77,7 @@ func (t *tx) mendAsFormat4(version int64) {
 	t.exec("UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number NOT IN (SELECT number FROM edits WHERE op = ? AND length(key) > 0)", int(opArrival))
 	var mends []func()
 	if version < 3 {
-		mends = []func(){t.mendCutDownloads, t.mendDoubts, t.mendVacated, t.writeTails, t.reindexLongNumbers, t.mendRebuilt, t.mendUnsent, t.noteBlindPuts, t.mendOverwrites, t.mendArrivedMoves, t.mendClaims, t.mendFollowed}
+		mends = []func(){t.mendCutDownloads, t.mendDoubts, t.mendVacated, t.writeTails, t.reindexLongNumbers, t.mendRebuilt, t.mendUnsent, t.mendOverwrites, t.mendArrivedMoves, t.mendClaims, t.mendFollowed}
 	}
 	var pins map[device.RecordName]record.Record
 	findBases := func() { t.findBases(pins) }
@@ -85,6 +85,9 @@ func (t *tx) mendAsFormat4(version int64) {
 		mends = append(mends, func() { pins = t.convertFormat3() }, findBases, t.unqueueProblems)
 	} else {
 		mends = append(mends, findBases)
+	}
+	if version == 2 {
+		mends = append(mends, t.parkRequeued, t.noteBlindEdits, t.stopOffering)
 	}
 	for _, mend := range append(mends, t.convertProblems, t.recomputeAll) {
 		t.loadOverlayState()

@@ -10,26 +10,25 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Under format 2 a put claimed to have seen its record even while the needs hid it, and nothing tells such a put from others.
-// The server then finds no conflict. So the store itself lists what each of those puts has replaced.
+// Under format 2 an edit claimed to have seen its record even while the needs hid it, and nothing tells such an edit from others.
+// The server then finds no conflict. So the store itself lists what each of those edits has replaced or deleted.
 
-const blindSetting = "puts that may be blind"
+const blindSetting = "puts that may be blind" // and other edits
 
-// noteBlindPuts leaves out those that lie on another unsaved edit, since that has put their record in view.
-func (t *tx) noteBlindPuts() {
-	var puts []int64
-	const firsts = "number IN (SELECT min(number) FROM edits WHERE " + isUnanswered + " GROUP BY region, type, id)"
-	for r := range t.rows("SELECT number FROM edit_values WHERE asked IS NOT NULL AND " + firsts + " ORDER BY number") {
-		puts = append(puts, r.ColumnInt64(0))
+// noteBlindEdits leaves out those that lie on another unsaved edit, since that has put their record in view.
+func (t *tx) noteBlindEdits() {
+	var edits []int64
+	for r := range t.rows("SELECT min(number) FROM edits WHERE " + isUnanswered + " GROUP BY region, type, id ORDER BY 1") {
+		edits = append(edits, r.ColumnInt64(0))
 	}
-	t.saveSetting(blindSetting, puts)
+	t.saveSetting(blindSetting, edits)
 }
 
 // reportBlind comes after an upload's failed edits have left it.
 func (v *verdicts) reportBlind(u *device.Upload, outcomes []*pb.Outcome) {
-	var puts []int64
-	v.setting(blindSetting, &puts)
-	if len(puts) == 0 {
+	var edits []int64
+	v.setting(blindSetting, &edits)
+	if len(edits) == 0 {
 		return
 	}
 	told := map[int64]record.Body{}
@@ -39,16 +38,16 @@ func (v *verdicts) reportBlind(u *device.Upload, outcomes []*pb.Outcome) {
 		}
 	}
 	for _, e := range v.edits(inUpload, u.ID) {
-		at, blind := slices.BinarySearch(puts, e.number)
+		at, blind := slices.BinarySearch(edits, e.number)
 		if !blind {
 			continue
 		}
-		puts = slices.Delete(puts, at, at+1)
+		edits = slices.Delete(edits, at, at+1)
 		if lost := v.replacedBy(e, told[e.number]); len(lost) > 0 {
 			v.addProblem(e, &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictOverwrote, Lost: lost}}, false)
 		}
 	}
-	v.saveSetting(blindSetting, puts)
+	v.saveSetting(blindSetting, edits)
 }
 
 // replacedBy returns the values that an edit expected to replace, but for the fields in which the server has found others.
@@ -57,6 +56,11 @@ func (v *verdicts) replacedBy(e *editRow, told record.Body) (lost []*pb.Field) {
 	seen := v.inCopy(in(e.name(), cmp.Or(e.origin, e.Region))).record()
 	if b := v.loadBase(e.base); b != nil {
 		seen = b.Record
+	}
+	if e.Op == pb.Edit_DELETE && e.SeenHash != nil && *e.SeenHash == seen.Hash() {
+		return record.Body(nil).Changes(seen.Body)
+	} else if e.Op != pb.Edit_PATCH {
+		return nil
 	}
 	for _, f := range e.Fields {
 		if held := seen.Body.Get(f.Name); held.Kind != pb.Field_ABSENT && held.Fingerprint() == f.GetSeen() && told.Get(f.Name).Kind == pb.Field_ABSENT {
