@@ -50,6 +50,9 @@ func (t *tx) changes(e *editRow) outline {
 		c := change{Before: cmp.Or(f.Seen, o[f.Name].Before)}
 		if !e.accumulates() {
 			c.After = new(fingerprintOf(f))
+		} else if r := (editing{whole: t.inCopy(e.name()).record()}); c.Before != nil && *c.Before == r.fields().Get(f.Name).Fingerprint() { // the copy still has what it found
+			r.apply(e.Edit.Edit)
+			c.After = new(r.fields().Get(f.Name).Fingerprint())
 		}
 		if c.Before == nil && (e.accumulates() && !f.Existed || e.replaces() && e.outline != nil) {
 			c.Before = new(absent)
