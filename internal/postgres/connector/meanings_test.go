@@ -1,6 +1,9 @@
 package connector
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // These change what the configuration means, and touch none of its tables.
 
@@ -29,6 +32,17 @@ func TestATableThatTheSearchPathHidesWaits(t *testing.T) {
 	s.wantWaiting("another table has its name", "t")
 	s.sql("DROP TABLE public.t")
 	s.wantSoon(`r/other/1  {"v":1}`, `r/t/1  {"v":3}`)
+}
+
+func TestNobodyIsToldToDropATableThatHasBecomeAPartition(t *testing.T) {
+	s := newSite(t, twoTables, plain("v")).init()
+	s.run()
+	s.sql("ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL) PARTITION BY RANGE (id); ALTER TABLE t ATTACH PARTITION old DEFAULT; UPDATE t SET v = 2")
+	s.wantWaiting("grouplog postgres init", "t")
+	if cause := s.checkBriefly().Waiting[0].Cause; strings.Contains(cause, "drop") {
+		t.Error(cause)
+	}
+	s.init().wantSoon(`r/t/1  {"v":2}`)
 }
 
 func TestAFunctionThatReadsATableMakesItsTypeWait(t *testing.T) {

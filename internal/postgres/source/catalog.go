@@ -26,6 +26,7 @@ type table struct {
 	Name        string // alone, as in the mapping's expressions
 	Kind        string
 	Inherits    bool
+	Partition   bool
 	Replaced    bool      // another table has its name, after a rename or in the search_path
 	Attached    string    // changes when a partition is attached, even one that was there before
 	Definitions string    // see definitionsSQL
@@ -68,7 +69,7 @@ type leaf struct {
 const tableQuery = `
 WITH RECURSIVE root AS (SELECT coalesce((SELECT oid FROM pg_class WHERE oid = $2), to_regclass($1)::oid) AS oid),
 tree AS (SELECT oid FROM root UNION ALL SELECT i.inhrelid FROM pg_inherits i JOIN tree ON i.inhparent = tree.oid WHERE NOT i.inhdetachpending)
-SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespace::regnamespace, c.relname), 'Kind', c.relkind,
+SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespace::regnamespace, c.relname), 'Kind', c.relkind, 'Partition', c.relispartition,
   'Name', (SELECT names[cardinality(names)] FROM parse_ident($1) names),
   'Replaced', EXISTS (SELECT FROM pg_class n WHERE n.oid = to_regclass($1) AND n.oid <> c.oid AND n.relkind IN ('r', 'p')),
   'Attached', (SELECT md5(string_agg(i.xmin::text, ' ' ORDER BY i.inhrelid)) FROM tree JOIN pg_inherits i ON i.inhrelid = tree.oid),
@@ -141,6 +142,8 @@ func (t *table) whyUnfit() string {
 	switch {
 	case t.Kind != "r" && t.Kind != "p":
 		return "it is not a table, so PostgreSQL does not stream its changes"
+	case t.Replaced && t.Partition: // it likely holds the new table's rows, so nobody must be told to drop it
+		return fmt.Sprintf("it stood for what is now the partition %s, and another table has its name. To publish that one, run `grouplog postgres init`", t.SQL)
 	case t.Replaced:
 		return fmt.Sprintf("it stood for what is now %s, and another table has its name. %s", t.SQL, takeTheName)
 	case t.Narrowed:
