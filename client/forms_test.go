@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -450,5 +451,38 @@ func TestAFormOutlastsMoreDeletesThanTheStoreRemembers(t *testing.T) {
 	a.apply(saved(form, onMyWay)).apply(client.Put(order("north", "new"), onMyWay)).sync().want(seventeen, "none")
 	if a.problemCodes() != "put:deleted" {
 		t.Errorf("%+v", a.problems())
+	}
+}
+
+func TestFormsThatRaceWithDownloadsLoseNothing(t *testing.T) {
+	site, a := withOrder(t)
+	stop, done := a.live(), make(chan struct{})
+	const fields = 100
+	go func() {
+		defer close(done)
+		for i := range fields {
+			officePatches(site, "", fmt.Sprint("office", i), "true")
+		}
+	}()
+	for turn, racing := 0, true; racing; turn++ {
+		form := a.open(seventeen)
+		select {
+		case <-done:
+			racing = false
+		case <-time.After(time.Duration(turn%20) * time.Millisecond):
+		}
+		a.apply(saved(form, client.Fields{"note": turn}))
+	}
+	_ = stop()
+	kept := a.sync().open(seventeen).Fields
+	for _, p := range a.problems() {
+		if p.Code == "overwrote" {
+			maps.Copy(kept, p.Lost)
+		}
+	}
+	for i := range fields {
+		if kept[fmt.Sprint("office", i)] == nil {
+			t.Errorf("field %d is gone", i)
+		}
 	}
 }

@@ -45,6 +45,22 @@ Downloads write anyway, and know exactly what they replace. Reads only update a 
 | Removed records | 10,000 | A Bloom filter of 2^24 bits. By calculation it takes a create for a stale form once in 7,000 after 100,000 removals, and once in 80 after a million |
 | Records whose reads are kept apart | 4,096 | A read counts for its table |
 
+## Cost
+
+`BenchmarkTablet` with 100,000 records of 500 bytes, on five cores of a busy machine. The code before and after took turns, three times each.
+
+| | Before | After |
+|---|---|---|
+| First sync | 1.19, 1.20, 1.30 s | 1.18, 1.21, 1.25 s |
+| `Get` | 161, 198, 203 µs | 143, 197, 222 µs |
+| `Select` of 100 records | 1.18, 1.22, 1.25 ms | 1.44, 1.52, 1.57 ms |
+| An edit | 1.25, 1.49, 1.67 ms | 1.37, 1.63, 2.19 ms |
+| A sync of one change | 6.6, 7.2, 7.7 ms | 6.3, 7.8, 8.1 ms |
+| A sync of 1,000 changes | 50, 53, 54 ms | 81, 85, 106 ms |
+
+A first sync and a `Get` are within the noise, and an edit nearly so. Each record that a read returns costs 3 µs for its version. Each record that a download changes costs about 33 µs, to read it again and write its past. That has not been tuned.
+`sqlstore` has grown by 610 lines, and the package `versions` has 948.
+
 ## Wrong guesses
 
 - That a kill could count everything as read since the opening. Apps are killed all the time, so each record of the first sync conflicted. The stories found it at once.
@@ -54,3 +70,4 @@ Downloads write anyway, and know exactly what they replace. Reads only update a 
 
 - What 0.6.0 downloaded behind a draft before the upgrade. Doubting every field of every record would make each first edit conflict. All that an upgraded store holds counts as read.
 - That an edit without `From` in one region was made from a form in another, if others have moved the record and the app has changed the edit's region itself. A put then conflicts, and a patch does not.
+- That a record which is only outside the needs is the one in a form. A put without `From` merges with it, as an app that only writes expects, and so removes no field.
