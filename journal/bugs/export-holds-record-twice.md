@@ -16,4 +16,5 @@ Reading one record for each group of joined names ends sooner, but loses one of 
 
 **Test.** `TestAnExportHasEachRecordOnceWhileIDsMoveAndAreUsedAgain`. Of its 20,000 worlds, the old code doubled a record 737 times and left one out 39 times.
 
-**Left.** A token that may not read a region sees no move out of it. A record that passes through such a region during the rounds looks like two records.
+**Through a region that the token may not read.** The token saw no move out of there, so a record that came back looked like two. The reading now has the arrivals from such regions, and links each with every move of its id, since the moves in between stay hidden.
+That costs a token that reads everything nothing. Nodes of 0.6.0 do not give those arrivals. `TestAnExportHasARecordOnceThatPassesThroughRegionsWhichItMayNotRead` failed before, with one hidden region and with two.

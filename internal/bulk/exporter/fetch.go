@@ -29,7 +29,7 @@ const (
 type Cluster interface {
 	Tables(context.Context) ([]record.Table, error)
 	// Departures visits each move that had not ended at the cursor and has begun before the call, and returns the next cursor.
-	// An empty cursor means now.
+	// An empty cursor means now. A record that arrives from a region which may not be read departs from the region "".
 	Departures(ctx context.Context, cursor string, visit func(from record.Table, id, to string)) (string, error)
 	// Follow reads a record in its table, or wherever it has moved from there. The regions are those on its way, from first to last.
 	Follow(ctx context.Context, t record.Table, id string) (regions []string, _ record.Record, _ error)

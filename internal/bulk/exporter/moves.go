@@ -25,6 +25,16 @@ func (t trails) root(n name) name {
 	return n
 }
 
+// joinUnseen allows for the moves among regions that may not be read. A record that comes from there may be any that has moved with its id.
+func (t trails) joinUnseen() {
+	for n := range t {
+		unseen := name{record.Table{Type: n.Type}, n.id}
+		if _, arrived := t[unseen]; arrived {
+			t[t.root(n)] = t.root(unseen)
+		}
+	}
+}
+
 // start is where an export begins in the feed. A cursor has each shard at its own moment, so a reading from one, or up to one, can lack
 // the middle of a record's trail. But whatever ends after cursor has begun after wholeFrom.
 type start struct{ wholeFrom, cursor string }
@@ -54,12 +64,13 @@ func (s start) trails(ctx context.Context, cluster Cluster) (map[name][]name, er
 	if err != nil {
 		return nil, err
 	}
+	joined.joinUnseen()
 	byRoot := map[name][]name{}
 	for _, n := range moved {
 		byRoot[joined.root(n)] = nil
 	}
 	for n := range joined {
-		if names, wanted := byRoot[joined.root(n)]; wanted {
+		if names, wanted := byRoot[joined.root(n)]; wanted && n.Region != "" {
 			byRoot[joined.root(n)] = append(names, n)
 		}
 	}

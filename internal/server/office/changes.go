@@ -27,7 +27,7 @@ type feedQuery struct {
 	Limit   int
 	Bytes   int
 	Seen    store.Fingerprint `json:",omitzero"` // at After
-	Moves   bool              `json:",omitzero"` // only calls that take a record to another region are wanted, with the moves that have begun
+	Moves   bool              `json:",omitzero"` // only calls that take a record to another region, or bring one into view, are wanted, with the moves that have begun
 }
 
 type shardFeed struct {
@@ -115,7 +115,9 @@ func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string)
 				continue
 			}
 			scanned++
-			wanted := !q.Moves || slices.ContainsFunc(call.Records, func(r *pb.History_Record) bool { return r.MovedTo != "" })
+			wanted := !q.Moves || slices.ContainsFunc(call.Records, func(r *pb.History_Record) bool {
+				return r.MovedTo != "" || r.MovedFrom != "" && !shows(r.MovedFrom, r.Type)
+			})
 			call.Tables = slices.DeleteFunc(call.Tables, func(t *pb.History_Table) bool { return !wanted || !shows(call.Region, t.Type) })
 			if len(call.Tables) > 0 && (len(out.Changes) >= q.Limit || out.Size >= room) || scanned > maxScanned {
 				out.Position, out.More = call.Position-1, true

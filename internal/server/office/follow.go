@@ -17,7 +17,7 @@ import (
 
 // These go in the Prefer header.
 const (
-	preferMoves    = "moves"    // the feed may leave out all but the departures of moves, and includes those of the moves that have begun
+	preferMoves    = "moves"    // the feed may leave out all but departures and the arrivals from regions that it hides, and includes the moves that have begun
 	preferSpelling = "spelling" // see Record.Spelled
 	preferSkip     = "skip="    // and the last page's Feed.ShardsRead
 )
@@ -45,7 +45,7 @@ func spelledOf(body record.Body) map[string][]byte {
 }
 
 // Departures visits each move out of the filter's tables that had not ended at the cursor, and has begun before the call.
-// It returns the next cursor.
+// It also visits each arrival from a table that the token may not read, with no region as its source. It returns the next cursor.
 func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit func(from record.Table, id, to string)) (string, error) {
 	for query, skip := f.Query(), 0; ; {
 		var page Feed
@@ -56,6 +56,9 @@ func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit 
 		for _, change := range page.Changes {
 			if change.MovedTo != "" {
 				visit(record.Table{Region: change.Region, Type: change.Type}, change.ID, change.MovedTo)
+			}
+			if change.MovedFrom != "" {
+				visit(record.Table{Type: change.Type}, change.ID, change.Region)
 			}
 		}
 		cursor, skip = page.Cursor, page.ShardsRead
