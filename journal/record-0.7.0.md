@@ -1,0 +1,75 @@
+# The recorded load on 0.7.0
+
+An independent tester (a model) played [the recorded load](../bench/record/README.md), and two older ones, on four cores of a machine whose load was between 50 and 290. No failed run was repeated.
+
+## What is promised, and what the records check
+
+| Promise | Checked by |
+|---|---|
+| The brief's four: saved and once; one order; equal at a version; never partial (P1 to P5). Fresh (P6). Nothing vanishes (P7) | The record and the history |
+| A call is whole; dependent calls; nothing unseen is destroyed, open forms included | The record and the history |
+| The feed, exports, moves, reused ids, revisions, reviews | The record, and the history but for reused ids |
+| Restores and `recover`: once, or parked and at the office; nothing invented; one moment; one region | The record |
+| A rolling upgrade keeps every promise | The record, and the live load |
+| Everyone finishes; no repair; no final refusal for a fault; no node stops | All three |
+| Need to know (P8), files, rules, revocation, imports, resolutions | The history |
+| Deleted data leaves (P9), PostgreSQL, browsers, access across a restore, copies of a store, power cuts, failing disks | **None of these loads** |
+
+## Changes to the checker
+
+It was written for 0.5.0. Each change follows a sentence of the manual.
+
+| Change | Why |
+|---|---|
+| A call may be parked, but only as `outcome_unknown` and after a restore. It may then be in what was restored | [The rule for restores](park-after-restore.md) |
+| New: a parked call is listed, or is a conflict, or has applied | The edit that finds its record gone is a conflict, and the list has only the rest of its call |
+| New: a call on records that never moved is not parked | So that parking excuses nothing |
+| Part of a call may be in the record that `recover` has mended | [Mending](mended-edits.md) |
+| An epoch's first state is read once two readings agree | A half-done move could end between two tables |
+| A record outside the ready needs need not be fresh | It shows only for its waiting edit |
+| An own edit may show on the other copy of a record that has just moved | A tablet's regions are not in step |
+| Stricter: a live tablet's delete destroys nothing unseen | A download between the read and the edit is no excuse any more |
+| New: forms, of which half name their record | A form replaces only what it showed, or a conflict holds that. It revives no record |
+| New: reviewers look at a parked call's records, and force it if they lack it | As the runbook says |
+| In the history's load, every edit names its record, and a live tablet is judged as strictly as any | Without `From`, the manual allows needless conflicts, which that checker calls wrong |
+
+## The runs
+
+| Code | Run | Result |
+|---|---|---|
+| 8ba60184 | The record as it was, with a restore | Could not start: a port was taken |
+| | The same | 228 parked edits, which it did not know of, and one edit missing behind the tablet's own waiting delete, which was `waiting-moves-misshown` |
+| | The history as it was | 206 needless conflicts and their effects, for want of `From` |
+| | The history, mended | Held: 519,375 checks |
+| | No restore | Held: 198,074, once the checker knew that another user's patch keeps a form pending |
+| 5f927e71 | Six runs | Could not start: the tester's build had failed |
+| | A restore, and one with `--at` | **1.** Two parked calls were not listed (a) |
+| | A rolling upgrade | Held: 233,766 |
+| | `recover` with torn moves, three runs | One parked call not listed (a), and two forms in the unread feed; **2**, four not listed (a), and an edit on its record's other copy; **3** |
+| | `recover` under faults | Held: 147,557 |
+| | A restore | **2**, twice |
+| | A restore, and one with `--at` | Held: 146,684 |
+| | The live load, with an upgrade | Held |
+
+(a) Each had met `deleted`, which the office has as a conflict. Those records lack the conflicts, which were read from then on.
+
+## What they found
+
+1. **A form revived a deleted record.** The app read it, dropped its need, and saved it without `From` after the office had deleted it. There was no problem or conflict. It repeats every time, also with no sync in between.
+2. **After a restore, a read showed a call's append without its add,** for under a second, on the row of a record that others had moved. This is the untraced read of [0.6.0's last runs](last-runs-0.6.0.md), and [the known cost of an earlier fix](bugs/restore-shows-saved-add-twice-on-moved-record.md). It is open as `restore-hides-add-of-moved-record`.
+3. **`recover` parked two calls that had survived,** behind a lost call to another record with the same id. Each had applied once. That is one of the `needless-problems`.
+
+[The older recoveries](recorded-recoveries.md) had untraced calls that applied in part, doubled appends and stale rows. None of those showed here.
+The request that a restored store once showed twice was not looked for, since these loads have no PostgreSQL.
+
+## Trying to break the nodes' and the office's changes
+
+| Tried | Result |
+|---|---|
+| An export by a token that may not read a region through which a record passes | It had the record twice. [Fixed](bugs/export-holds-record-twice.md) |
+| Crowds of up to 60 lists, feeds, groups, appends, adds, changes of place, moves, splits and deletes, on records of 3.2 MB with `previous` on. The node had 256 MiB, and a disk of 700 or 2,200 MiB | Held. It took 189 MiB at most, refused writes at its reserve, and started again after a kill with as many records |
+| `status` each second, while a backup with `--keep 10s` is pruned | Green, 20 times of 20 |
+| A base, or `continuous.json`, is deleted from the backup | A warning within 12 s, which ended when the file was put back |
+| The backup's head or its notes on access are deleted | Green, and `verify --quick` passed |
+| An attachment is deleted from the backup | **Green, though `verify` fails.** Open as `backup-green-without-attachments`. Listing millions of attachments each minute would cost too much, so the fix has to sample them |
+| A base is cut to no bytes | Green, though `verify` fails. The manual promises a warning only for what has gone |
