@@ -20,7 +20,7 @@ A call applies where it was saved, or is parked as `outcome_unknown` and listed 
 | Park every call that fails after a restore, saved or not | Not taken. A tablet learns of a restore from a request that carries its newest calls, so those would all lose their true reasons, and could not follow a move that the backup has |
 | Park every later call that shares an id with a parked one, and so on | Taken at first. The checker's plain jobs were then parked behind an unrelated claim that had failed, and the load below parked 58% to 60% of its calls. Now only a put follows on an id that the parked call has neither missed nor decided on |
 | Abort every frozen put behind a failed edit, and adjust no claim | 10 of 1,200 stories and 15 kept scripts failed, most of them with no restore. `frozen.go` had about 130 lines |
-| **Keep the plain part of that adjustment, and drop the arithmetic on sums and lists** | 1 of 1,200 stories and 3 scripts meet a needless conflict. `frozen.go` and `outline.go` went from 534 lines to 281 |
+| **Keep the plain part of that adjustment, and drop the arithmetic on sums and lists** | 1 of 1,200 stories and 3 scripts met a needless conflict. So did an upgrade test, until a failed add's sum was taken from the copy where that still has what the add found. `frozen.go` and `outline.go` went from 534 lines to 281 |
 | Also park a call that a second restore shows to have applied in an upload which it had left | It saves about 60 lines. But 4 of 1,200 stories then parked saved calls on records that had never moved, so it was taken back |
 | Also park such a call's retry, and never skip it | About 45 lines. A retry then showed twice on the old copy, so it was taken back |
 | Drop the overlay's three rules for a call that had followed its record before the restore | Each has a script that then shows a wrong record while the call's author is absent. Taken back |
@@ -35,12 +35,14 @@ A call applies where it was saved, or is parked as `outcome_unknown` and listed 
 
 ## What it costs
 
+The stories were counted while every later call with a shared id was parked. The load was run again on the final rule.
+
 | Measure | Result |
 |---|---|
 | 1,200 fresh stories with restores, 8,877 calls | 874 edits are parked as `outcome_unknown` |
 | The 45 open seeds with restores | 43 failed before, and 16 after, under the model that demands the rule as it then stood. Of seven that were shrunk, three were the model's, and one a retry of a parked add, which the manual leaves unchecked. The others are misshown records and a misjudged retry on a clone |
-| An independent tester's load, three runs with `recover` and about 230 moves each | 6% to 12% of the calls with appends are parked |
-| The same, three runs with two restores and about 200 moves each | 58% to 60% |
+| An independent tester's load, three runs with `recover` and 138 to 231 moves each | 9% to 10% of the calls with appends are parked |
+| The same, two runs with two restores and about 175 moves each | 54% and 56% |
 
 That load moves a few dozen records many times a minute, and most of its parked calls only follow another. A fleet with a continuous backup loses 90 s of moves. But a move between the restore and a tablet's return parks its edits too, so the office has to review after every restore.
 
@@ -56,9 +58,15 @@ Four older cases demanded that a call follow its record. These tests replace the
 ## The recorded recoveries
 
 [Most of them had disagreed](recorded-recoveries.md) with their checker, which is older than mending. A copy of it was taught that a mended record may hold part of a call, and that a restore may park a call if the office has it or the cluster holds it.
-All six runs above then held every other promise: no call applied in part, no own edit was missing from a read, none showed twice, and no refusal was untrue.
+Six runs on the wider rule then held every other promise: no call applied in part, no own edit was missing from a read, none showed twice, and no refusal was untrue.
 Five parked calls were in neither the list nor a record. Of the four that were traced, the survivors had each, by its time, on a record that is often deleted.
-Six runs do not show that the untrue refusal and the doubled append, each seen once in 90 runs, are gone. The second fits [a fixed bug](bugs/mended-edit-shows-twice-mid-sync.md).
+Of six more on the final rule, one did not finish, since a port was taken. The others lost and doubled nothing, but only one held every promise. They showed three wrong reads, which are still open as *untraced-recoveries*:
+
+- After `recover`, a saved call showed its append without its add for a second, on a row from before the recovery, in a region that the record had left again. `mayHaveMovedWith` leaves out a saved add that was ever sent elsewhere, since the old row may hold it. Nothing records whether that sending went to the old cluster.
+- In two runs a record with an absent user's waiting edits stayed stale after a sync. It may be a kept row of a dropped need. That was not traced.
+- In three runs, before any restore, a record that had just moved lacked a waiting edit. They were made before that day's fixes of [waiting moves](bugs/waiting-moves-misshown.md), and not traced.
+
+Eleven runs do not show that the untrue refusal and the doubled append, each seen once in 90 runs, are gone. The second fits [a fixed bug](bugs/mended-edit-shows-twice-mid-sync.md).
 
 ## What is left
 
