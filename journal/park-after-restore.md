@@ -64,9 +64,12 @@ Of six more on the final rule, one did not finish, since a port was taken. The o
 
 - After `recover`, a saved call showed its append without its add for a second, on a row from before the recovery, in a region that the record had left again. `mayHaveMovedWith` leaves out a saved add that was ever sent elsewhere, since the old row may hold it. Nothing records whether that sending went to the old cluster.
 - In two runs a record with an absent user's waiting edits stayed stale after a sync. It may be a kept row of a dropped need. That was not traced.
-- In three runs, before any restore, a record that had just moved lacked a waiting edit. They were made before that day's fixes of [waiting moves](bugs/waiting-moves-misshown.md), and not traced.
+- In three runs, before any restore, a record that had just moved lacked a waiting edit. Those were not traced.
 
-Eleven runs do not show that the untrue refusal and the doubled append, each seen once in 90 runs, are gone. The second fits [a fixed bug](bugs/mended-edit-shows-twice-mid-sync.md).
+Three more ran after that day's fixes of [waiting moves](bugs/waiting-moves-misshown.md), and a fourth found its port taken. Two held every promise. They parked 2% and 4% after `recover`, and 55% after two restores.
+The other had the last kind of read, once in 1,393 and for 0.2 s. The record had left its region and come back. The copy had it in both, and showed the edit on the older row.
+
+Fourteen runs do not show that the untrue refusal and the doubled append, each seen once in 90 runs, are gone. The second fits [a fixed bug](bugs/mended-edit-shows-twice-mid-sync.md).
 
 ## What is left
 
