@@ -39,7 +39,6 @@ func (s *Status) Assess() {
 	var f findings
 	down := placement.Count(s.Nodes, func(n NodeStatus) bool { return !n.Up })
 	f.add(down > 0, "nodes_down", Warn, "%s down.", plural(down, "node"))
-	f.addTolerance(s)
 	leaderless := placement.Count(s.Shards, func(s ShardStatus) bool { return s.SpareFailures >= 0 && s.Leader == "" })
 	f.add(leaderless > 0, "electing", Bad, "%d shards are electing a leader.", leaderless)
 	moving := placement.Count(s.Shards, func(s ShardStatus) bool { return s.SpareFailures >= 0 && s.Leader != "" && s.MovingTo != nil })
@@ -47,6 +46,7 @@ func (s *Status) Assess() {
 	noted := f.addNotes(s.Nodes)
 	f.add(!s.Settled && down+leaderless+moving+noted == 0, "unsettled", Warn, "Not settled: %s.", s.Unsettled)
 	f.add(s.ClocksDiffer, "clocks_differ", Warn, "The nodes' clocks disagree.")
+	f.addTolerance(s) // after its causes
 	f.add(s.Restoration.Intent == Rehearse, "rehearsal", Warn, "THIS IS A REHEARSAL. Keep real tablets away.")
 	f.add(s.TabletsHeld, "tablets_held", Bad, "TABLETS ARE HELD OFF until `grouplog tablets release`.")
 	if s.Backups != nil {
