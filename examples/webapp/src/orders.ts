@@ -32,7 +32,7 @@ export async function showOrders(tablet: Tablet, user: string): Promise<void> {
         find("h3", item).textContent = titleOf(order);
         // If someone else gets it first, the condition fails on the server and the claim comes back as a problem.
         const require = { status: "open", assignee: order.fields.assignee === undefined ? absent : order.fields.assignee } as const;
-        find("button", item).onclick = removal(() => tablet.apply(patch(order, { status: "claimed", assignee: user }, { require })));
+        find("button", item).onclick = removal(() => tablet.apply(patch(order, { status: "claimed", assignee: user }, { require, from: order })));
       }),
     ),
   ]);
@@ -52,8 +52,9 @@ let lastNote: Promise<unknown> = Promise.resolve();
 /** Only a list can be appended to, and the office has written plain text. Notes take turns, so that each sees the one before. */
 function addToText(tablet: Tablet, order: LocalRecord, note: string): Promise<void> {
   const added = lastNote.then(async () => {
-    const notes = (await tablet.get(order))?.fields.notes;
-    await tablet.apply(typeof notes === "string" ? patch(order, { notes: [notes, note] }) : append(order, { notes: note }));
+    const from = await tablet.get(order);
+    const notes = from?.fields.notes;
+    await tablet.apply(typeof notes === "string" ? patch(order, { notes: [notes, note] }, { from }) : append(order, { notes: note }));
   });
   lastNote = added.catch(() => {});
   return added;
@@ -74,7 +75,7 @@ function fillMine(tablet: Tablet, user: string, item: HTMLElement, order: LocalR
   // A cancellation or a reassignment may be on its way.
   const require = { status: status === undefined ? absent : status, assignee: user } as const;
   const errors = find(".error", item);
-  done.onchange = action(() => tablet.apply(patch(order, { status: done.checked ? "done" : "claimed" }, { require })), errors);
+  done.onchange = action(() => tablet.apply(patch(order, { status: done.checked ? "done" : "claimed" }, { require, from: order })), errors);
 
   const camera = find<HTMLInputElement>(".photo", item);
   camera.onchange = action(async () => {
