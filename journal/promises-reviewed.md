@@ -5,7 +5,7 @@ A model compared the manuals of 0.4.0 and 0.5.0, and listed the narrowed promise
 
 | Item | Subject | Outcome |
 |---|---|---|
-| 1.1, 2.1 | A machine restored with its memory | Fixed with `--vmclock`. Otherwise [open](bugs/restored-machine-passes-as-current.md), and a known issue again |
+| 1.1, 2.1 | A machine restored with its memory | Fixed with `--vmclock`. Otherwise [a limit](bugs/restored-machine-passes-as-current.md) |
 | 1.2 | A retried add may be parked | **Stays narrower.** It counts once. To tell in every case takes [a row for each call, for good](bugs/aborted-call-took-no-number.md). Parking keeps the edit, and `needless-problems` is open |
 | 1.3 | It may wait for an absent user | **Stays narrower.** Only its author may send the unanswered upload before it |
 | 1.4, 2.13, 3.3 | A listed call applied in part | Fixed: `TestAReviewInSeveralRegionsAppliesWholeOrNotAtAll` |
@@ -41,7 +41,7 @@ A model compared the manuals of 0.4.0 and 0.5.0, and listed the narrowed promise
 | Cut | Targets and results | The bindings' goal is back, and the two scenarios are listed as not measured. The README's comparison is the later measurement |
 | 2.2 | Tablets return before the office | Fixed: they are held by default. Edits that are offered again still apply in the order of return, and a conflict keeps what one replaces |
 | 2.3, 3.2 | An old backup | Fixed by a refusal: `TestARestoreRefusesABackupThatIsOlderThanTabletsKeepEdits`. What no backup or tablet has cannot come back, so the promise's heading now says what its text did |
-| 2.4 | Old nodes after a restore | Fixed: `TestNoTabletIsLetInWhileTheOldClusterRuns`. `unaware-old-node-saves-writes` is open |
+| 2.4 | Old nodes after a restore | Fixed: `TestNoTabletIsLetInWhileTheOldClusterRuns`. [The rest](bugs/unaware-old-node-saves-writes.md) is partly a limit and partly open |
 | 2.5 | Backups share damage | Stays. A file is checked before it is linked, and backups in separate parent folders share nothing |
 | 2.6, 3.1 | A browser deletes the store | Stays, and is now in the README and the promises. No page can prevent it, and `persistent()` tells the app. To refuse edits without that would stop every app that is not installed |
 | 2.7, 2.21, 3.4 | The guide's function | Fixed: `TestTheGuidesFunctionIsSafeToCopy`, `TestAConditionTellsNothingOfAColumnThatIsHiddenFromItsAuthor`. The promises cover the connector, and `resync` refuses to lose requests. Conditions stay the function's, which alone knows what a request does to which rows |

@@ -50,3 +50,9 @@
 **Cost.** With the flag, one load from memory in each step. A snapshot that is resumed with nothing lost also counts as a reboot, and so does the first start with or without the flag.
 
 **Tests.** `TestAMachineThatIsRestoredWithItsMarkWaitsForWitnesses`, `TestARestoredMachineTakesNoFurtherStep` and `TestARunningNodeTakesItsMachinesRestoreForAReboot`. Each fails if the counter is ignored.
+
+## A limit from 0.7.0 on
+
+**Confirmed by a second reader (a model),** from the argument above and `node/vmclock.go`. Without a counter from the hypervisor, the restored node and a paused one hold the same bytes and get the same messages. A rule that stops the first also stops the second, and so makes one pause and one crash an outage.
+
+The reader weighed two refusals. To start on no machine without the device would rule out nearly all of today's. To refuse where the device exists and cannot be read would help only if it counts restores, which the node cannot see. An operator gets that refusal by naming `--vmclock`. Neither ends the limit.

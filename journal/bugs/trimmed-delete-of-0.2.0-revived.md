@@ -19,3 +19,6 @@ A program that writes this format adds an empty `_exported`. `TestAnOldExportCre
 - Refusing only a table's first import does not hold: its own first upload leaves imprints, and the rest would pass.
 
 **Confirmed by a second model,** from this argument. It also weighed refusing a plain file's new rows only in tables that are older than the upgrade: those are the tables that nightly files add to.
+
+**A limit from 0.7.0 on, confirmed by a second reader (a model).** The two histories above leave the same file and the same cluster, so no code can treat them differently.
+The reader also weighed a refusal that ends once the operator has compared the table with a backup of 0.2.0. Nothing says that such a backup exists, or that it is older than the delete, so the command would only take the operator's word, which the upgrade step already asks for.
