@@ -222,7 +222,7 @@ func (t *technician) dismissProblems(app *client.Client) error {
 			noted[tag] = true
 		}
 		t.Count("problem: " + p.Code)
-		if p.Kind == client.Parked && (p.Code != "outcome_unknown" || p.Edit.Type == photoType) {
+		if p.Kind == client.Parked && (!t.Restores || p.Code != "outcome_unknown" || p.Edit.Type == photoType) {
 			t.Violate(NothingVanishes, "%s was never restored or cloned, yet gave up on %v as %s", t.who.device, p.Edit.Ref, p.Code)
 		}
 		err = errors.Join(err, app.Resolve(p.ID))
