@@ -50,8 +50,10 @@ func TestAddOfARecordThatHasMovedSinceTheBackupNeverShowsTwice(t *testing.T) {
 	tablet = tablet.as(config)
 	var cut atomic.Bool // the first reply with a receipt ends there
 	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
-		if r, err := tablet.Get(context.Background(), inTheSouth); err != nil || jsonOf(t, r.Fields) != `{"hours":15}` && len(tablet.problems()) == 0 || jsonOf(t, r.Fields) == `{"hours":20}` {
-			t.Errorf("between requests, 10 + 5 shows as %s (%v)", jsonOf(t, r.Fields), err)
+		r, err := tablet.Get(context.Background(), inTheSouth)
+		shown, parked := jsonOf(t, r.Fields), len(tablet.problems()) > 0
+		if err != nil || shown != `{"hours":15}` && (!parked || shown != `{"hours":10}`) {
+			t.Errorf("between requests, 10 + 5 shows as %s (%v)", shown, err)
 		}
 		reply := forward()
 		for rest := reply; len(rest) > 0 && !cut.Load(); {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -76,7 +77,9 @@ func TestEachAppendComesBackOnceAndInOrderWhateverIsRestored(t *testing.T) {
 				listed[string(c.Edits[0].Fields["log"])]++
 			}
 			for _, p := range tablet.problems() {
-				parked[jsonOf(t, p.Edit.Fields["log"])] = p.Kind == "parked"
+				if parked[jsonOf(t, p.Edit.Fields["log"])] = true; p.Kind != client.Parked {
+					t.Errorf("a problem is %+v", p)
+				}
 			}
 			for id, log := range made {
 				applied := slices.DeleteFunc(log, func(step int) bool {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -50,9 +51,13 @@ func TestEditsOfARecordThatOthersMoveKeepTheirOrderAfterRestores(t *testing.T) {
 			check := func(site *devicetest.Site, parked int) *devicetest.Site {
 				t.Helper()
 				tablet = tablet.returnsTo(site, second).returnsTo(site, "ana").returnsTo(site, second).sync()
-				if problems := tablet.problems(); parked == 0 && len(problems) > 0 || parked > 0 && len(problems) != 5 {
-					t.Fatalf("the problems are %+v", problems)
+				if parked == 0 {
+					tablet.wantProblems()
+					tablet.want(inTheSouth, `synced p {"log":[1,2,3],"status":"done"}`)
+				} else if codes := tablet.problemCodes(); strings.Count(codes, ":outcome_unknown") != 5 || len(tablet.problems()) != 5 {
+					t.Fatalf("the problems are %s", codes)
 				}
+				tablet.want(other, `synced  {"log":[1]}`)
 				reviewByForce(t, site, parked)
 				fresh := newApp(t, configFor(site, "cy"), north, south).sync()
 				fresh.want(inTheSouth, `synced p {"log":[1,2,3],"status":"done"}`)

@@ -9,5 +9,5 @@
 **A limit, with no fix.** The file has the very bytes of a sound one that lists a tree named Baum, so any rule treats the two alike.
 To refuse both is to refuse every file of words alone, such as a list of names. Its user could only answer with `--one-header` on each import, which would then hide this too.
 
-**Confirmed for 0.7.0 by a second reader (a model),** from `importer/joined.go`. That already refuses on each sign that a file can give: a column's name, or words among numbers.
-The reader also weighed capital letters and a second byte order mark. Sound rows have the first, and most joined files lack the second. If the second header has another order, the rows below it go into the wrong fields, and the README says so.
+**Confirmed for 0.7.0 by a second reader (a model),** from `importer/joined.go`. That already refuses a row with a column's name, or with words among numbers.
+The reader also weighed capital letters and a second byte order mark. Sound rows have the first. The second is not used yet, and would catch only files that have one. If the second header has another order, the rows below it go into the wrong fields, and the README says so.
