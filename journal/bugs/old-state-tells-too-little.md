@@ -19,3 +19,5 @@
 **What cannot be fixed.** A store that 0.4.0 to 0.6.0 has converted no longer says which edits are of 0.3.0. A refusal would have to park every tablet's waiting work. The same holds for [a delete of a hidden record](old-delete-destroys-hidden-record.md).
 
 **Test.** `TestWhat030HasKeptTooLittleOfIsListedOrParked`.
+
+**That limit is confirmed by a second reader (a model),** from this argument. A converted store is like any other, so a refusal would have to cover them all.

@@ -15,3 +15,5 @@
 **What cannot be fixed.** The first change of user, if the app announces it by neither a name nor a token. The store and the calls are then those of its only user working offline, and a refusal would hide her own records whenever she has no link.
 
 **Tests.** `TestOnAStoreThatHasHadTwoUsersAnUnnamedReaderSeesNobodysTables`, `TestAUserWhoHasNeverHadATokenReadsOnlyHisOwnWork`, `TestAUserWhoseScopesAnUpgradeLeavesUnknownReadsNoTable` and `TestOnASharedStoreAnEditThatNamesNobodyIsParked`.
+
+**That limit is confirmed by a second reader (a model).** Nothing that reaches the library differs between the two users.
