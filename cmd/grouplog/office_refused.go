@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,28 +15,23 @@ import (
 func (o *officeTool) refusedCommand() *cobra.Command {
 	var filter office.Filter
 	cmd := o.command("refused", "List the edits that were refused or handed in, and await review", cobra.NoArgs, func([]string) error {
-		for query := filter.Query(); ; {
-			var page office.RefusedList
-			if err := o.do(office.Call{Path: []string{"refused"}, Query: query}, &page); err != nil {
+		calls, err := o.refusedCalls(filter)
+		if err != nil {
+			return err
+		}
+		for _, r := range calls {
+			why := cellText(r.Reason.Message)
+			if r.Sender != "" {
+				why += " (sent by " + cellText(r.Sender) + ", so the author is not verified)"
+			}
+			if r.MayHaveApplied {
+				why += " (it may have applied already)"
+			}
+			if err := o.show(r, r.Region, r.ID, r.Author, whenMade(r), r.Reason.Code, sentence(why)+describeEdits(r.Edits)); err != nil {
 				return err
 			}
-			for _, r := range page.Refused {
-				why := cellText(r.Reason.Message)
-				if r.Sender != "" {
-					why += " (sent by " + cellText(r.Sender) + ", so the author is not verified)"
-				}
-				if r.MayHaveApplied {
-					why += " (it may have applied already)"
-				}
-				if err := o.show(r, r.Region, r.ID, r.Author, r.Time, r.Reason.Code, sentence(why)+describeEdits(r.Edits)); err != nil {
-					return err
-				}
-			}
-			if page.Next == "" {
-				return nil
-			}
-			query["after"] = page.Next
 		}
+		return nil
 	})
 	filterFlags(cmd, &filter)
 	cmd.AddCommand(
@@ -44,6 +41,31 @@ func (o *officeTool) refusedCommand() *cobra.Command {
 		}),
 	)
 	return cmd
+}
+
+// refusedCalls returns the list in the order in which its calls were made. The servers give it shard by shard,
+// and whoever applied it in that order could reverse a user's edits of a record that has moved.
+func (o *officeTool) refusedCalls(filter office.Filter) (calls []office.Refused, err error) {
+	for query := filter.Query(); ; {
+		var page office.RefusedList
+		if err := o.do(office.Call{Path: []string{"refused"}, Query: query}, &page); err != nil {
+			return nil, err
+		}
+		calls = append(calls, page.Refused...)
+		if page.Next == "" {
+			slices.SortStableFunc(calls, func(a, b office.Refused) int { return whenMade(a).Compare(whenMade(b)) })
+			return calls, nil
+		}
+		query["after"] = page.Next
+	}
+}
+
+// whenMade is the time at which a call was listed, if its writer did not say when it made it.
+func whenMade(r office.Refused) time.Time {
+	if r.Made.IsZero() {
+		return r.Time
+	}
+	return r.Made
 }
 
 func (o *officeTool) applyRefusedCommand() *cobra.Command {

@@ -76,3 +76,29 @@ $ sync 2> /dev/null; ana add north order 17 hours=5 && sync 2> /dev/null; hours;
 1
 `)
 }
+
+func TestParkedCallsAreListedInTheOrderInWhichTheyWereMade(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	// The order goes there and back, so that no order of the regions is the right one.
+	shell.Run(anaAndHours + `$ grouplog token issue ana --read '*/*' --write '*/*' --out ana.json
+$ (grouplog office put north order 17 '{"log":[]}' && grouplog backup monday) > /dev/null
+$ sync south/order && ana append north order 17 log=first && sync south/order && grouplog office move north order 17 south > /dev/null
+$ sync south/order && ana append south order 17 log=second && sync south/order && grouplog office move south order 17 north > /dev/null
+$ sync south/order && ana append north order 17 log=third && sync south/order
+`)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	restoreOnto(t, shell, "monday", "...status 0")
+	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json
+$ (grouplog office move north order 17 south && grouplog tablets release) > /dev/null
+$ sync south/order --patience 60s 2> /dev/null; sync south/order 2> /dev/null; grouplog office refused | grep -oE 'first|second|third' | xargs
+first second third
+$ grouplog office refused | grep -c 'restore'
+3
+$ grouplog office refused | grep -v '^ ' | while read -r region id _; do grouplog office refused apply $region $id --force > /dev/null; done
+$ grouplog office get south order 17 | grep -oE 'first|second|third' | xargs
+first second third
+`)
+}

@@ -26,10 +26,11 @@ var (
 
 	// claimedReasons are for a call that is handed in, by the code that it says it failed with.
 	claimedReasons = map[string]*pb.Error{
-		record.ConflictMoved:     couldNotFollow,
-		record.CodeLostByRestore: {Code: record.CodeAborted, Message: "its tablet says that a restore lost it, after its author had been without its table"},
-		record.CodeRule:          {Code: record.CodeRule, Message: "its tablet says that a rule refused it before a restore"},
-		record.CodeForbidden:     {Code: record.CodeForbidden, Message: "its tablet says that its token could not make it before a restore"},
+		record.ConflictMoved:      couldNotFollow,
+		record.CodeLostByRestore:  {Code: record.CodeAborted, Message: "its tablet says that a restore lost it, after its author had been without its table"},
+		record.CodeOutcomeUnknown: {Code: record.CodeAborted, Message: "its tablet has parked it, as after a restore, since it cannot tell whether it has applied or still fits its record"},
+		record.CodeRule:           {Code: record.CodeRule, Message: "its tablet says that a rule refused it before a restore"},
+		record.CodeForbidden:      {Code: record.CodeForbidden, Message: "its tablet says that its token could not make it before a restore"},
 	}
 )
 
