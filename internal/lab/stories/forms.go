@@ -240,7 +240,8 @@ func (e *edit) fillIn() {
 
 // judgeLeftOut requires the author's changes that a put has been queued without to be in a conflict, which it then resolves.
 func (p *player) judgeLeftOut(e *edit) error {
-	if e.stale == nil || !e.unclear() {
+	first := cmp.Or(e.failedPut, e)
+	if e.stale == nil || !first.unclear() {
 		return nil
 	}
 	problems, err := p.tablet.Problems()
@@ -254,7 +255,7 @@ func (p *player) judgeLeftOut(e *edit) error {
 			break
 		}
 	}
-	read := e.seen
+	read := first.seen
 	if e.form != nil {
 		read = e.form.seen
 	}

@@ -32,6 +32,10 @@ func (p *player) takeUpChanges(e, failed *edit, now content) {
 	x, sure := p.model.expects(failed, f), !p.model.hasRestored() && !p.copied && p.model.touching(f.unsure, e.id) == 0
 	e.stale = new(e.values)
 	for s := place + 1; s < slots; s++ {
+		if failed.unclear() && e.values[s] == "" && failed.seen[s] != "" { // the library may be unable to tell whether this removal was meant
+			e.values[s], e.open = now[s], e.open|one(int(s))
+			continue
+		}
 		if e.values[s] != failed.seen[s] || sure && s != number && s != list && !x.mayHave(s, e.values[s]) {
 			continue
 		}
