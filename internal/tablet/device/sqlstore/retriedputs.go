@@ -70,7 +70,8 @@ func (w *writer) rebased(e Edit, now *editing) Edit {
 		}
 		put.Place = nil
 	}
-	if len(revised) > 0 && (len(unapplied.Lost) > 0 || unapplied.LostPlace != nil) || slices.ContainsFunc(unapplied.Lost, outdatedSum) {
+	inDoubt := func(f *pb.Field) bool { return outdatedSum(f) || versions.RemovesUnseen(fieldOf(failed.draft, f.Name)) }
+	if len(revised) > 0 && (len(unapplied.Lost) > 0 || unapplied.LostPlace != nil) || slices.ContainsFunc(unapplied.Lost, inDoubt) {
 		w.newVerdicts().addProblem(&editRow{Edit: e, call: cmp.Or(w.call, w.next), author: w.author}, &pb.Outcome{Conflict: unapplied}, false)
 	}
 	return Edit{e.Region, put}

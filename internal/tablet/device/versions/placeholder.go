@@ -37,7 +37,7 @@ func Fingerprint(f record.Field) uint64 {
 }
 
 // RemovesUnseen reports whether a draft removes a field that its author may never have seen, as that of a put which may be a create does.
-func RemovesUnseen(f *pb.Field) bool { return f.Kind == pb.Field_ABSENT && f.GetSeen() == unknown }
+func RemovesUnseen(f *pb.Field) bool { return f.GetKind() == pb.Field_ABSENT && f.GetSeen() == unknown }
 
 // WithoutPlaceholders returns a record that is fit to be shown.
 func WithoutPlaceholders(r record.Record) record.Record {
