@@ -110,7 +110,10 @@ func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
 		}
 		e.call, calls[i].edits = calls[i], append(calls[i].edits, e)
 		e.seen, e.bases = records[e.id][e.region], p.model.bases(&t.view, e.ref)
-		e.calm = !t.changed.has(int(e.id)) && !t.narrowed
+		e.calm = !t.changed.has(int(e.id)) && !t.narrowed && !p.hasFailedMove(e.id)
+		if e.op == client.OpPut && e.unclear() && !e.seen.exists() && e.require != (values{}) && e.meets(e.seen) { // it may be for the record that has gone
+			refusals = append(refusals, "precondition_failed", accepted)
+		}
 		before := edited[e.id]
 		switch {
 		case before != nil && (before.form != nil || e.form != nil || before.op == client.OpPut && before.unclear()):

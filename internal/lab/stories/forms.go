@@ -290,6 +290,11 @@ func (e *edit) staysPut() bool {
 	return e.op == client.OpPut && e.unclear() && (e.backdated || !e.seen.exists())
 }
 
+// hasFailedMove reports whether a sync has taken a record out of the target of the store's own move, where a form may have shown it.
+func (p *player) hasFailedMove(i id) bool {
+	return slices.ContainsFunc(p.tablet.problems, func(o problem) bool { return o.edit.id == i && o.edit.op == client.OpMove })
+}
+
 // noteDownloads notes the ids whose records a sync may have changed, other than by the store's own edits.
 func (p *player) noteDownloads() {
 	t := p.tablet
