@@ -57,7 +57,7 @@ func (p *player) cloneMayPark(c *call) bool {
 // restoreMayPark reports whether a call need not apply by itself after a restore. Every other one must.
 func (m *model) restoreMayPark(w *world, q *queue, c *call) bool {
 	for earlier := range (c.after & q.givenUp()).each() {
-		if slices.ContainsFunc(c.edits, func(e *edit) bool { return m.calls[earlier].touches(e.id) }) {
+		if slices.ContainsFunc(c.edits, func(e *edit) bool { return m.takesAlong(w, m.calls[earlier], e) }) {
 			return true
 		}
 	}
@@ -75,6 +75,17 @@ func (m *model) restoreMayPark(w *world, q *queue, c *call) bool {
 		})
 	}
 	return fails || slices.ContainsFunc(c.edits, func(e *edit) bool { return m.changedHands(w, e.id, c.restoresHeard > 0) })
+}
+
+// takesAlong reports whether a later edit may be parked with a call: "if that one missed, created, moved, deleted or had a condition
+// on their common record, or if it is a put". A call with one record has missed that one.
+func (m *model) takesAlong(w *world, parked *call, later *edit) bool {
+	decides := func(e *edit) bool {
+		return e.id == later.id && (e.guards() || e.mayCreate() || e.op == client.OpDelete)
+	}
+	alone := !slices.ContainsFunc(parked.edits, func(e *edit) bool { return e.id != later.id })
+	return parked.touches(later.id) &&
+		(later.op == client.OpPut || alone || slices.ContainsFunc(parked.edits, decides) || m.changedHands(w, later.id, parked.restoresHeard > 0))
 }
 
 // changedHands reports whether a record with an id has been moved, created or deleted since the oldest backup that has been restored.
@@ -111,12 +122,16 @@ func (p *player) judgeLostAgain(t *tablet, c *call, conflicts []officeConflict) 
 
 // mayBeFrozen reports whether the store may no longer have the record that an edit's author saw: after a restore, or behind a parked call or a move.
 func (m *model) mayBeFrozen(e *edit, f fates) bool {
+	return m.isBehindMove(e) || m.touching(m.restored&(e.call.after|one(e.call.number)), e.id) != 0 || f.parked != 0
+}
+
+func (m *model) isBehindMove(e *edit) bool {
 	for n := range m.touching(e.call.after, e.id).each() {
 		if m.calls[n].edits[0].op == client.OpMove {
 			return true
 		}
 	}
-	return m.touching(m.restored&(e.call.after|one(e.call.number)), e.id) != 0 || f.parked != 0
+	return false
 }
 
 // noteFrozen is for such an edit's failed forerunner. The store cannot take its part out of a sum, nor change an edit that had been saved.
@@ -129,8 +144,9 @@ func (x *expectation) noteFrozen(failed *edit, saved bool) {
 }
 
 // mayBeAbortedAsFrozen reports whether a call has a put which the store may be unable to give the fields of an earlier call that has failed.
+// That takes a move or a parked call of the same id.
 func (m *model) mayBeAbortedAsFrozen(failed, c *call, f fates) bool {
 	return !f.parked.has(failed.number) && slices.ContainsFunc(c.edits, func(e *edit) bool {
-		return e.op == client.OpPut && failed.touches(e.id) && m.mayBeFrozen(e, f)
+		return e.op == client.OpPut && failed.touches(e.id) && (m.isBehindMove(e) || m.touching(c.after&f.parked, e.id) != 0)
 	})
 }
