@@ -10,4 +10,4 @@
 | 8069094 | `create-merges-after-second-restore` | A create behind a delete that found nothing merges with the record that the next restore brings back |
 | 34494 | `put-overwrites-own-sum-silently` | A put replaces a sum of its own tablet with no conflict, where the model wants one |
 
-**Fix.** The last three now agree with the model, since their records have moved or been deleted, and such calls are [parked](../park-after-restore.md). The first two only park needlessly, and come under `needless-problems`.
+**Fix.** The last three now agree with the model, since their records have moved or been deleted, and such calls are [parked](../park-after-restore.md). The first two only park. The manual now allows the first, since the receipt that would tell is gone, and the second comes under `needless-problems`.
