@@ -148,6 +148,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Stories](stories.md) | How is the tablet library checked against its manual, and what has that found? |
 | [Changed tests](changed-tests.md) | Is each test that a fix changed as strict as it was? |
 | [A second reading](second-reading.md) | Which later changes of tests were looser, and which open bugs have no fix? |
+| [The changed tests of 0.7.0](changed-tests-0.7.0.md) | Which changes of that release were looser, and what did one of them hide? |
 | [A cluster in one process](cluster-in-one-process.md) | What does virtual time need of the server, and what does it gain? |
 | [The tests' time](test-time.md) | Why did CI take 20 minutes on a mostly idle machine? |
 | [Tests that failed now and then](flaky-tests.md) | Why did they, and what makes each failure impossible? |
