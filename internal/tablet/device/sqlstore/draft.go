@@ -57,7 +57,11 @@ func (t *tx) saveBase(b *base) int64 {
 
 // draft makes an edit what it has to be if its author saw this record.
 func (e *editRow) draft(seen *editing) {
-	made := e.made().Edit
+	marked := e.Edit.Edit
+	if e.asked != nil && e.asked.Op == pb.Edit_PUT {
+		marked = e.asked
+	}
+	made := versions.Unmarked(marked)
 	d := &pb.Edit{
 		Op: made.Op, Type: made.Type, Id: made.Id, Place: made.Place, MovedTo: made.MovedTo,
 		Require: made.Require, RequireHash: made.RequireHash, SeenHash: made.SeenHash, Followed: e.Followed, Salt: made.Salt,
@@ -71,8 +75,8 @@ func (e *editRow) draft(seen *editing) {
 	}
 	e.Edit.Edit, e.asked = d, nil
 	if made.Op == pb.Edit_PUT && made.SeenHash != nil && made.RequireHash == nil && seen.exists() {
-		e.asked, d.Op, d.SeenHash = made, pb.Edit_PATCH, nil
-		d.Fields = seen.record().Body.Changes(record.MakeBody(made.Fields))
+		e.asked, d.Op, d.SeenHash = marked, pb.Edit_PATCH, nil
+		d.Fields = slices.DeleteFunc(seen.record().Body.Changes(record.MakeBody(made.Fields)), func(f *pb.Field) bool { return versions.Leaves(marked, f.Name) })
 	} else {
 		for _, f := range made.Fields {
 			d.Fields = append(d.Fields, &pb.Field{Name: f.Name, Kind: f.Kind, Value: f.Value})
@@ -134,7 +138,7 @@ func (h *history) redraft() drafts {
 			}
 			seen.lay(e.Edit.Edit)
 			if e.asked != nil && e.decides && !record.HasPrecondition(e.asked) && !seen.exists() { // on this base it was seen as the create that it was made as
-				seen.lay(e.asked)
+				seen.lay(versions.Unmarked(e.asked))
 			}
 			if own && e.Op == pb.Edit_MOVE {
 				d.moved[e.number+1] = versions.WithoutPlaceholders(seen.record())

@@ -75,12 +75,12 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources
 	edits = t.asRepeats(edits, dismiss, sources)
 	retriable, failedPuts := t.retriable(dismiss, edits), t.failedPuts(dismiss)
 	failedRequests, unjudged := t.failedRequests(dismiss), t.unjudgedAmong(dismiss)
-	overwritten := t.noteResolved(dismiss)
+	resolved := t.noteResolved(dismiss)
 	for _, number := range dismiss {
 		t.dismiss(number)
 	}
 	w := t.newWriter(user)
-	w.forApp, w.retriedPuts, w.unjudged, w.sources, w.overwritten = true, failedPuts, unjudged, sources, overwritten
+	w.forApp, w.retriedPuts, w.unjudged, w.sources, w.resolved = true, failedPuts, unjudged, sources, resolved
 	var retries []retry
 	linkRetry := func(call []Edit, requested bool) {
 		if retried := takeRetried(call, &retriable); retried.calls != nil {
@@ -123,9 +123,9 @@ type writer struct {
 	unjudged    unjudgedEdits
 
 	// forms.go explains these.
-	sources     Sources
-	authors     map[device.RecordName]versions.Author
-	overwritten map[device.RecordName]bool
+	sources  Sources
+	authors  map[device.RecordName]versions.Author
+	resolved map[device.RecordName][]string
 }
 
 // written is a record that a writer edits.

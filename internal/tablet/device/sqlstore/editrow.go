@@ -6,6 +6,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -78,7 +79,7 @@ func (t *tx) callRows(call int64) []*editRow {
 // made returns the edit as the app made it. Of a put that has settled, only its patch is left.
 func (e *editRow) made() Edit {
 	if e.asked != nil && e.asked.Op == pb.Edit_PUT {
-		return Edit{e.Region, e.asked}
+		return Edit{e.Region, versions.Unmarked(e.asked)}
 	}
 	return e.Edit
 }

@@ -47,7 +47,7 @@ func (w *writer) review(made Edit, now *editing) versions.Verdict {
 		author.Start = now.record()
 	}
 	author.From = w.sources[made.Edit]
-	verdict := author.Review(e.Edit, shownRecord{now})
+	verdict := w.withSources(author, name, now).Review(e.Edit, shownRecord{now})
 	author.Call = append(author.Call, e.Edit)
 	w.authors[name] = author
 	if verdict.Kept != nil {
@@ -55,6 +55,9 @@ func (w *writer) review(made Edit, now *editing) versions.Verdict {
 	}
 	if e.Op == pb.Edit_PUT && verdict.Edit == e.Edit && !verdict.SawNone { // the app knows the record now, as if it had read it
 		w.reads.Note(versions.Scope(name))
+		if author.Read.First == 0 { // its next put may be a form's, or may mean all its values again
+			w.reads.Add(versions.Scope(name), versions.Onward(w.reads.Now()))
+		}
 	}
 	return verdict
 }
@@ -75,7 +78,8 @@ func (w *writer) authorOf(name device.RecordName) versions.Author {
 	}
 	downloaded := w.inCopy(source).record()
 	author := versions.Author{Read: w.reads.Of(versions.Scope(name)), Past: w.past(source, downloaded.Key)}
-	if w.overwritten[name] { // its problem has shown the app the record as of its own edit
+	author.Resolves = len(w.resolved[name]) > 0
+	if slices.Contains(w.resolved[name], record.ConflictOverwrote) { // its problem has shown the app the record as of its own edit
 		author.Read = versions.Span{First: 1, Last: w.reads.Now()}
 	}
 	author.Queued = func() (_ record.Record, drafts []*pb.Edit) {
@@ -90,6 +94,19 @@ func (w *writer) authorOf(name device.RecordName) versions.Author {
 			drafts = append(drafts, e.Edit)
 		}
 		return downloaded, drafts
+	}
+	return author
+}
+
+// withSources allows for a form that has shown the record in a region from which another writer has since moved it.
+func (w *writer) withSources(author versions.Author, name device.RecordName, now *editing) versions.Author {
+	if author.From != nil || !now.exists() {
+		return author
+	}
+	for _, source := range w.removedNamesakes(name) {
+		if read := w.reads.Of(versions.Scope(source)); read.First != 0 {
+			author.Read, author.Past = author.Read.With(read), author.Past.Behind(w.past(source, ""))
+		}
 	}
 	return author
 }
@@ -126,19 +143,23 @@ func (v *verdicts) noteUndone(e *editRow) {
 	}
 }
 
-// noteResolved is for problems that the app is about to dismiss. It returns the records in which their edits have overwritten values.
-func (t *tx) noteResolved(numbers []int64) map[device.RecordName]bool {
-	overwritten := map[device.RecordName]bool{}
+// noteResolved is for problems that the app is about to dismiss. It returns the codes of their conflicts, by record.
+func (t *tx) noteResolved(numbers []int64) map[device.RecordName][]string {
+	resolved := map[device.RecordName][]string{}
 	if len(numbers) == 0 {
-		return overwritten
+		return resolved
 	}
 	for _, p := range t.problemsWhere("number IN (SELECT value FROM json_each(?))", asJSON{numbers}) {
 		var unapplied *pb.Edit
-		switch conflict := p.Outcome.Conflict; {
+		name, conflict, tell := p.Edit.name(), p.Outcome.Conflict, versions.Past.Told
+		resolved[name] = append(resolved[name], conflict.GetCode())
+		switch {
 		case conflict.GetCode() == record.ConflictOverwrote:
-			overwritten[p.Edit.name()] = true
 		case conflict.GetCode() == record.ConflictKeptServer:
 			unapplied = &pb.Edit{Op: pb.Edit_PATCH, Fields: conflict.Lost, Place: conflict.LostPlace}
+			if p.epoch == 0 {
+				tell = versions.Past.Warned
+			}
 		case record.Aborts(conflict.GetCode()):
 			unapplied = &pb.Edit{Op: pb.Edit_DELETE}
 		case !p.Parked && slices.Contains(t.requestedTypes(), p.Edit.Type): // only PostgreSQL knows whether it was for a conflict
@@ -146,8 +167,8 @@ func (t *tx) noteResolved(numbers []int64) map[device.RecordName]bool {
 			unapplied = draft.Edit
 		}
 		if unapplied != nil {
-			t.changePast(p.Edit.name(), func(past versions.Past) versions.Past { return past.Told(p.Number, unapplied) })
+			t.changePast(name, func(past versions.Past) versions.Past { return tell(past, p.Number, unapplied) })
 		}
 	}
-	return overwritten
+	return resolved
 }

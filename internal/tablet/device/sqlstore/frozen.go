@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -220,6 +221,9 @@ func (e *editRow) createsByMerging() bool {
 
 // askedFor returns the value that a put which is sent as a patch gives a field, or nil if that is not known.
 func (e *editRow) askedFor(name string) *pb.Field {
+	if versions.Leaves(e.asked, name) {
+		return nil
+	}
 	if f := fieldOf(e.asked, name); f != nil {
 		return &pb.Field{Name: name, Kind: f.Kind, Value: f.Value}
 	}

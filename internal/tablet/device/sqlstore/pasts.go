@@ -10,7 +10,9 @@ import (
 // The tables name records by hashes, since a past outlasts its record.
 
 const pastsSchema = `
-CREATE TABLE IF NOT EXISTS pasts (record INTEGER PRIMARY KEY, removed INTEGER, events BLOB NOT NULL); -- removed: the moment, if it is gone
+CREATE TABLE IF NOT EXISTS pasts (record INTEGER PRIMARY KEY, removed INTEGER, namesake INTEGER, events BLOB NOT NULL);
+-- If the record is gone, removed is the moment, and namesake stands for its type and id.
+CREATE INDEX IF NOT EXISTS pasts_namesake ON pasts (namesake) WHERE removed IS NOT NULL;
 CREATE INDEX IF NOT EXISTS pasts_removed ON pasts (removed) WHERE removed IS NOT NULL;
 -- The events of whole ranges, so that a first sync writes nothing for each record. The table 0 stands for all.
 CREATE TABLE IF NOT EXISTS range_events (
@@ -126,7 +128,19 @@ func bitsOf(hash uint64) [2]uint64 { return [2]uint64{hash % filterBits, hash >>
 
 // savePast takes the record's key in the copy, if it has one.
 func (t *tx) savePast(name device.RecordName, key record.Key, p versions.Past) {
-	t.exec("REPLACE INTO pasts VALUES (?, ?, ?)", hashOf(name), nullUnless(key == "", int64(t.reads.Now())), p.Encode())
+	t.exec("REPLACE INTO pasts VALUES (?, ?, ?, ?)", hashOf(name), nullUnless(key == "", int64(t.reads.Now())), nullUnless(key == "", int64(hashOf(in(name, "")))), p.Encode())
+}
+
+// removedNamesakes returns the records with this type and id that have gone from the store's other regions.
+func (t *tx) removedNamesakes(name device.RecordName) (names []device.RecordName) {
+	for r := range t.rows("SELECT record FROM pasts WHERE removed IS NOT NULL AND namesake = ? AND record != ?", hashOf(in(name, "")), hashOf(name)) {
+		for table := range t.groups {
+			if other := (device.RecordName{Table: table, ID: name.ID}); hashOf(other) == r.unsigned(0) {
+				names = append(names, other)
+			}
+		}
+	}
+	return names
 }
 
 // changePast is for a change that is not a download's.

@@ -40,6 +40,9 @@ func (s *Store) reconcile() error {
 		if slices.ContainsFunc([]string{dbfile.Anything, "groups", "pasts", "range_events", "long_removed"}, func(table string) bool { return slices.Contains(lost, table) }) {
 			t.noteRange(record.Table{}, record.Range{}, versions.Forgotten)
 		}
+		if slices.Contains(lost, dbfile.Anything) { // the app may have read more than the store now knows
+			t.saveSetting(readsSetting, []byte{})
+		}
 		t.recheckCopy()
 		t.recheckQueue(lost)
 		t.reportLoss(lost)

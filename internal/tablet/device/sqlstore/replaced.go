@@ -35,6 +35,11 @@ func (a *applier) noteSnapshot(keys record.Range) {
 	if a.fresh {
 		a.filled = append(a.filled, keys)
 	}
+	for id := range a.tangled(a.table, keys) { // the store's own create may have been deleted before any download has brought it
+		if len(a.copies(device.RecordName{Table: a.table, ID: id})) == 0 {
+			a.noteFormer(id, record.Record{})
+		}
+	}
 }
 
 // noteInserted is for each record of a snapshot or a log.
@@ -120,6 +125,8 @@ func (a *applier) withOwnEdits(name device.RecordName, d *versions.Download, pas
 		switch was, is := d.Before.Exists() && e.heldBy(before), e.heldBy(after); {
 		case was && !is && e.Op >= 0: // a restore has lost it, and reads go on showing it
 			got.lay(e.Edit.Edit)
+		case !is && e.Region == name.Region && !d.Before.Exists() && (e.Op == pb.Edit_MOVE || e.Op == pb.Edit_DELETE): // likewise, so its record is back
+			past = past.NotRemoved()
 		case was || !is || e.Region != name.Region:
 		case e.Op == opArrival && e.moving != nil:
 			source := a.sourceOfArrival(e)

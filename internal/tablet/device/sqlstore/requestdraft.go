@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -34,7 +35,7 @@ func (t *tx) changesBeneath(e *editRow) map[string][]fieldChange {
 			touched = append(before.Changes(nil), touched...)
 		}
 		for _, f := range touched {
-			isSet := e.asked != nil || e.Op != pb.Edit_PATCH || slices.ContainsFunc(e.Fields, func(own *pb.Field) bool { return own.Name == f.Name })
+			isSet := e.asked != nil && !versions.Leaves(e.asked, f.Name) || e.Op != pb.Edit_PATCH || slices.ContainsFunc(e.Fields, func(own *pb.Field) bool { return own.Name == f.Name })
 			list := changes[f.Name]
 			if !isSet || f.Name == request.MarksField || len(list) > 0 && list[len(list)-1].requests[0] == earlier.request {
 				continue
@@ -98,10 +99,11 @@ func (t *tx) redraftPutsBehind(failed *editRow) {
 	for _, e := range t.requestedEdits(failed) {
 		drafts := map[int64]*pb.Edit{}
 		for r := range t.rows(later, e.Type, e.Id, failed.Id) {
-			draft, asked := new(pb.Edit), record.MakeBody(r.put(2).Fields)
+			draft, put := new(pb.Edit), r.put(2)
+			asked := record.MakeBody(versions.Unmarked(put).Fields)
 			r.message(1, draft)
 			for _, f := range e.Fields {
-				if value := asked.Get(f.Name); !slices.ContainsFunc(draft.Fields, func(own *pb.Field) bool { return own.Name == f.Name }) {
+				if value := asked.Get(f.Name); !versions.Leaves(put, f.Name) && !slices.ContainsFunc(draft.Fields, func(own *pb.Field) bool { return own.Name == f.Name }) {
 					draft.Fields = append(draft.Fields, &pb.Field{Name: f.Name, Kind: value.Kind, Value: value.Value})
 					drafts[r.ColumnInt64(0)] = draft
 				}

@@ -38,6 +38,7 @@ const (
 	undone                    // its own edit of the field has left the queue unsaved
 	removed                   // it has deleted the record or moved it away, or its create has been undone
 	told                      // the app has resolved a conflict with the events up to this moment
+	warned                    // likewise, but the tablet alone had raised it, and so it has not met the other writer's value
 )
 
 // A Past has at most so many events, and so many values of one field. Those before count as unknown, which can only cause a conflict.
@@ -113,10 +114,14 @@ func (p Past) After(d Download, when When) Past {
 			note(set, every, absent)
 		case exists:
 			for _, field := range fieldsOf(e) {
-				if field == place || !record.Accumulates(e) {
+				if field != place && record.Accumulates(e) {
+					if !counted[field] {
+						note(grown, field, printOf(d.Before, field))
+					}
+				} else if counted[field] || !repeats(e, field, d.Before) {
 					note(set, field, absent)
-				} else if !counted[field] {
-					note(grown, field, printOf(d.Before, field))
+				} else {
+					continue
 				}
 				counted[field] = true
 			}
@@ -150,9 +155,35 @@ func (p Past) After(d Download, when When) Past {
 // MovedHere returns the past that a record has in the target of the store's own move, given the one in its source.
 func (p Past) MovedHere(when When) Past { return p.with(event{when, set, existence, absent}) }
 
+// NotRemoved returns the past after a restore has lost the store's own move or delete.
+func (p Past) NotRemoved() Past {
+	return slices.DeleteFunc(p, func(e event) bool { return e.kind == removed })
+}
+
+// Behind returns the past of a record that another writer may have moved here, with the one that it had in its source ahead of it.
+func (p Past) Behind(source Past) Past {
+	at := slices.IndexFunc(p, func(e event) bool { return e.kind == Arrived })
+	if at < 0 || source.lastOfExistence().kind != replaced {
+		return p
+	}
+	source = slices.DeleteFunc(slices.Clone(source), func(e event) bool { return e.kind >= undone })
+	for i := range source { // the regions' downloads come in either order
+		source[i].Moment = min(source[i].Moment, p[at].Moment)
+	}
+	return slices.Concat(p[:at], source, p[at:])
+}
+
 // replacesAll reports whether a draft leaves nothing of what its record was.
 func replacesAll(e *pb.Edit, exists bool) bool {
 	return e.Op == pb.Edit_DELETE || e.Op == pb.Edit_PUT && (!exists || e.SeenHash == nil)
+}
+
+// repeats reports whether an edit gives a field the value that it has. Another writer's value stays theirs then, since no conflict keeps it.
+func repeats(e *pb.Edit, field string, r record.Record) bool {
+	if field == place {
+		return printOfPlace(e.GetPlace()) == printOf(r, place)
+	}
+	return slices.ContainsFunc(e.Fields, func(f *pb.Field) bool { return f.Name == field && printOfField(f) == printOf(r, field) })
 }
 
 // fieldsOf returns those that an edit names, with the place.
@@ -180,20 +211,27 @@ func (p Past) Undone(created bool) Past {
 
 // Told returns the past after the app has resolved a problem. It has then been told of the changes that have kept an edit from applying,
 // as far as they had come when it was first shown the problem. Otherwise a retry without a version could never apply.
-func (p Past) Told(problem int64, unapplied *pb.Edit) Past {
+func (p Past) Told(problem int64, unapplied *pb.Edit) Past { return p.tell(told, problem, unapplied) }
+
+// Warned is Told for a problem that the tablet has raised by itself. An edit can apply after that, but only with a conflict.
+func (p Past) Warned(problem int64, unapplied *pb.Edit) Past {
+	return p.tell(warned, problem, unapplied)
+}
+
+func (p Past) tell(kind Kind, problem int64, unapplied *pb.Edit) Past {
 	until := slices.DeleteFunc(slices.Clone(p), func(e event) bool { return e.Listed >= problem }).Latest()
 	fields := fieldsOf(unapplied)
 	if unapplied.Op == pb.Edit_DELETE {
 		fields = []string{existence}
 	}
 	for _, field := range fields {
-		p = p.with(event{When: When{Moment: max(until, p.toldUntil(field))}, kind: told, field: field})
+		p = p.with(event{When: When{Moment: max(until, p.until(kind, field))}, kind: kind, field: field})
 	}
 	return p
 }
 
-func (p Past) toldUntil(field string) Moment {
-	if at := slices.IndexFunc(p, func(e event) bool { return e.kind == told && e.field == field }); at >= 0 {
+func (p Past) until(kind Kind, field string) Moment {
+	if at := slices.IndexFunc(p, func(e event) bool { return e.kind == kind && e.field == field }); at >= 0 {
 		return p[at].Moment
 	}
 	return 0
@@ -206,11 +244,16 @@ type doubt struct {
 	latest Moment // of the changes
 }
 
-// doubt counts the time before the record had arrived only for an edit that may create it.
+// doubt counts the time before the record had arrived only for an edit that may create it, or if the store itself had removed one before.
 func (p Past) doubt(field string, read Span, creates bool) (d doubt) {
 	var from Moment
 	var own []uint64 // that the store's adds have grown, which matter only if another writer's change follows
+	wasRemoved := false
 	for _, e := range p {
+		wasRemoved = wasRemoved || e.kind == removed
+		if wasRemoved && e.kind == Arrived && !creates && field != existence {
+			e.kind, wasRemoved = Forgotten, false
+		}
 		if e.field == existence && e.was == present && from != e.Moment && field != existence {
 			e.field, e.was = field, absent // a record has gone that lacked the field
 		}
@@ -243,13 +286,13 @@ func (p Past) doubt(field string, read Span, creates bool) (d doubt) {
 // isOwn reports whether only the store's own edits have changed a field since it had this fingerprint.
 func (p Past) isOwn(field string, was uint64) bool {
 	hasUndone := slices.ContainsFunc(p, func(e event) bool { return e.kind == undone })
-	for _, e := range slices.Backward(p) {
+	for i, e := range slices.Backward(p) {
 		switch {
 		case e.field != field && e.field != every || e.kind >= undone:
 		case e.kind == set || e.kind == grown && e.was == was:
 			return true
-		case e.kind == Arrived:
-			return hasUndone && field != existence
+		case e.kind == Arrived: // others may have changed a record that has been here before, while it was away
+			return hasUndone && field != existence && p[:i].lastOfExistence().kind <= Arrived
 		case e.kind != grown:
 			return false
 		}
@@ -260,7 +303,7 @@ func (p Past) isOwn(field string, was uint64) bool {
 // lastOfExistence returns the last event that says whether there is a record.
 func (p Past) lastOfExistence() event {
 	for _, e := range slices.Backward(p) {
-		if (e.field == every || e.field == existence) && e.kind != undone && e.kind != told {
+		if (e.field == every || e.field == existence) && e.kind != undone && e.kind < told {
 			return e
 		}
 	}

@@ -18,6 +18,7 @@ type queue struct {
 
 func newQueue(downloaded record.Record, edits []*pb.Edit) *queue {
 	q := &queue{downloaded: downloaded, edits: edits, set: map[string]bool{}, last: map[string]uint64{}}
+	touched := map[string]bool{}
 	for _, e := range edits {
 		q.set[every] = q.set[every] || replacesAll(e, downloaded.Exists())
 		q.removed = e.Op == pb.Edit_DELETE || e.Op == pb.Edit_MOVE || q.removed && e.Op != pb.Edit_PUT
@@ -27,7 +28,8 @@ func newQueue(downloaded record.Record, edits []*pb.Edit) *queue {
 			}
 		}
 		for _, field := range fieldsOf(e) {
-			q.set[field] = q.set[field] || field == place || !record.Accumulates(e)
+			q.set[field] = q.set[field] || (field == place || !record.Accumulates(e)) && (touched[field] || !repeats(e, field, downloaded))
+			touched[field] = q.set[field] || field != place && record.Accumulates(e)
 		}
 	}
 	return q
@@ -51,7 +53,11 @@ func (q *queue) hasGrown(field string, was uint64) bool {
 	return false
 }
 
+func touchesByName(edits []*pb.Edit, field string) bool {
+	return slices.ContainsFunc(edits, func(e *pb.Edit) bool { return slices.Contains(fieldsOf(e), field) })
+}
+
 // touches reports whether any of some edits, as the app has made them, may change a field.
 func touches(edits []*pb.Edit, field string) bool {
-	return slices.ContainsFunc(edits, func(e *pb.Edit) bool { return e.Op == pb.Edit_PUT || slices.Contains(fieldsOf(e), field) })
+	return touchesByName(edits, field) || slices.ContainsFunc(edits, func(e *pb.Edit) bool { return e.Op == pb.Edit_PUT })
 }

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,7 +16,11 @@ type Moment int64
 // Span is the moments of an app's first and last read of something. The zero Span has no read.
 type Span struct{ First, Last Moment }
 
-func (s Span) with(other Span) Span {
+// Onward is the span of an app that may learn of a record from now on by other means than reads.
+func Onward(from Moment) Span { return Span{from, math.MaxInt64} }
+
+// With returns the span of both.
+func (s Span) With(other Span) Span {
 	if s.First == 0 || other.First == 0 {
 		return Span{max(s.First, other.First), max(s.Last, other.Last)}
 	}
@@ -102,7 +107,7 @@ func (r *Reads) add(scope Scope, span Span) {
 	switch old, known := r.spans[hash]; {
 	case span.First == 0:
 	case known || hash == 0 || len(r.spans) < room:
-		r.spans[hash], r.grown = old.with(span), r.grown || old.First == 0 || span.First < old.First
+		r.spans[hash], r.grown = old.With(span), r.grown || old.First == 0 || span.First < old.First
 	default:
 		r.add(scope.wider(), span)
 	}
@@ -112,7 +117,7 @@ func (r *Reads) add(scope Scope, span Span) {
 func (r *Reads) Of(name Scope) Span {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.spans[name.Hash()].with(r.spans[name.wider().Hash()]).with(r.spans[0])
+	return r.spans[name.Hash()].With(r.spans[name.wider().Hash()]).With(r.spans[0])
 }
 
 // Encode returns the reads so far. Unless all are wanted, it returns nil if no first read has been added since its last call.

@@ -19,6 +19,8 @@ type Author struct {
 	Past  Past
 	Start record.Record // as it was shown when the call began
 	Call  []*pb.Edit    // its earlier edits of the record in the same call, which it knows of whatever version it names
+	// Resolves says that the edit comes with the resolution of a problem of its record.
+	Resolves bool
 	// Queued returns the record as it was downloaded, and the drafts that lie on it. It is called only if there is a doubt.
 	Queued func() (record.Record, []*pb.Edit)
 }
@@ -138,7 +140,7 @@ func (r *review) doubt(field string, creates bool) doubt {
 }
 
 func (r *review) isTold(d doubt, about string) bool {
-	return r.From == nil && r.Past.toldUntil(about) >= d.latest
+	return r.From == nil && r.Past.until(told, about) >= d.latest
 }
 
 // claim has the edit say that it saw an earlier value of a field, unless the app has been told of a conflict about that.
@@ -175,16 +177,17 @@ func (r *review) put() {
 			return true, false
 		}
 		d := r.doubt(field, true)
-		switch old := slices.Contains(d.values, value); {
-		case old && (d.only || !r.isTold(d, field)):
-			return true, !d.only
-		case old: // the app insists, or has saved the same form again
+		switch isTold := r.isTold(d, field); {
+		case !slices.Contains(d.values, value) || isTold && r.Resolves:
+			r.claim(field, d, field)
+		case isTold || r.From == nil && r.Past.until(warned, field) >= d.latest: // the app insists, or has saved the same form again
 			r.see(field, d)
 		default:
-			r.claim(field, d, field)
+			return true, !d.only
 		}
 		return false, false
 	}
+	var left []string
 	for _, f := range now.Body.Changes(record.MakeBody(asked.Fields)) {
 		if f.Name == request.MarksField {
 			continue
@@ -196,11 +199,15 @@ func (r *review) put() {
 			if unsure {
 				kept.Lost = append(kept.Lost, f)
 			}
+			if touchesByName(r.queued().edits, f.Name) {
+				left = append(left, f.Name)
+			}
 		}
 	}
 	if restored != nil {
 		r.Edit = proto.CloneOf(asked)
 		r.Edit.Fields = record.Body(nil).Changes(record.MakeBody(asked.Fields).Patched(restored))
+		leave(r.Edit, left)
 	}
 	if asked.Place != nil && *asked.Place != now.Key.Place() {
 		if stays, unsure := stays(place, printOfPlace(*asked.Place)); stays {
