@@ -270,6 +270,11 @@ func (p *player) judgeLeftOut(e *edit) error {
 // leavesAsRead reports whether an edit gives a field the value that its form showed.
 func (e *edit) leavesAsRead(s slot) bool { return e.form != nil && e.form.seen[s] == e.values[s] }
 
+// takesOver reports whether a form's put has a field's value only from the record. Its author has not asked for that, so it need not outlast the edit that made it.
+func (e *edit) takesOver(s slot) bool {
+	return e.form != nil && e.stale != nil && s != place && e.stale[s] != e.values[s] && e.stale[s] == e.form.seen[s]
+}
+
 // mayReplace reports whether an edit may replace a value with no conflict, as far as its form goes.
 func (e *edit) mayReplace(s slot, value string) bool {
 	return !e.unseen.has(int(s)) || e.form.shaken || e.form.knows(s, value)
