@@ -51,15 +51,16 @@ It found [a doubled add](retried-put-hides-add-that-it-has.md) and [two wrong re
 | Commit | Fresh seeds from | Played | Failed |
 |---|--:|--:|--:|
 | 5f927e71 | 50,000,000 | 7,400 | 16 |
-| 6286af21 | 52,000,000 | 6,700 | 15 |
+| 6286af21 | 52,000,000 | 7,600 | 20 |
 
-Five of the first 16 pass at 6286af21: one through a fix, and four since the model now allows their needless refusals. **So 20,000 stories do not pass.** The verdicts of the first three rows come from reading the shrunk stories.
+Five of the first 16 pass at 6286af21: one through a fix, and four since the model now allows their needless refusals. **So 20,000 stories do not pass.** The verdicts of the first four rows come from reading the shrunk stories.
 
 | What happens | Seeds |
 |---|---|
+| A loss: a form's put that names no record fails as `moved`, and its retry in the new region sets all its old values again, over an append of the office's. Start here | 52005299 |
 | A wrong read: an absent user's add has applied in a region that is not needed, and shows twice once the record is back. A pending move's record lacks an edit, or a value that `kept_server` has kept | 52000918; 50003152 50007030 |
 | A wrong write: a move from a form replaces a downloaded place with no conflict, behind an overwriting put. A clone's add behind its parked create reaches the record that was there | 52000605; 50000895 |
-| An edit that names its record conflicts with the tablet's own value, a call fails with another code, or the office lacks a clone's parked call. In the last two the model is wrong | 46000929 46001405 50000969 50003031 50001900 50003683; 50004505 52001568 |
-| Not shrunk: a retried put is queued with other values than the model expects, in some cases older ones. Start here, since that may lose a value | 50006393 52001300 52001913 52003719 52004490 52005299 |
+| An edit conflicts with the tablet's own value or replaces it, a call fails with another code, or the office lacks a clone's parked call. In the last two the model is wrong | 46000929 46001405 50000969 50003031 52007521 52006921 50001900 50003683; 50004505 52001568 |
+| Not shrunk: a retried put is queued with other values than the model expects, in some cases older ones. They may be that loss | 50006393 52001300 52001913 52003719 52004490 |
 | Not shrunk: a needless conflict, refusal or parking | 50006015 50006961 52000368 52003405 52004068 |
-| Not shrunk: reads, a withdrawal, and a sync's error | 52004952 52005485 52003496 52006341 |
+| Not shrunk: reads, a value on the server, a withdrawal, the store's invariant, and too many worlds | 52004952 52005485 52007349 52006842 52003496 52006341 52006845 |
