@@ -128,7 +128,8 @@ func (p Past) After(d Download, when When) Past {
 		}
 	}
 	if !d.Expected.Exists() {
-		if len(d.Own) > 0 && !exists {
+		removes := func(e *pb.Edit) bool { return e.Op == pb.Edit_MOVE || e.Op == pb.Edit_DELETE }
+		if len(d.Own) > 0 && !exists && (!d.After.Exists() || slices.ContainsFunc(d.Own, removes)) { // a record may arrive with the store's own patch in it
 			note(removed, every, absent)
 		}
 		if d.After.Exists() {
