@@ -174,7 +174,7 @@ var plantedForTests = map[string]plantedForTest{
 		"./internal/server/node", "TestAMoveWaitsForABackupsCut", []string{"into the hold"},
 	},
 
-	"an add shown twice":                      forStories("overlay.go", "return e.applied.Epoch != 0 &&", "return false &&", "view-pending"),
+	"an add shown twice":                      forStories("overlay.go", "&& e.applied.Epoch != 0 &&", "&& false &&", "view-pending"),
 	"a saved edit hidden before its download": forStories("overlay.go", "e.saved && g.Holds(e.epoch, e.position)", "e.saved", "view-synced"),
 	"a dependent call sent":                   forStories("dependents.go", "for _, b := range v.blocked {", "for _, b := range v.blocked[:0] {", "saved"),
 }
