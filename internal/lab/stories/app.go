@@ -110,7 +110,7 @@ func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
 		}
 		e.call, calls[i].edits = calls[i], append(calls[i].edits, e)
 		e.seen, e.bases = records[e.id][e.region], p.model.bases(&t.view, e.ref)
-		e.calm = !t.changed.has(int(e.id)) && !t.narrowed && !p.hasFailedMove(e.id)
+		e.calm = !t.changed.has(int(e.id)) && !t.narrowed && (e.op != client.OpPut || e.seen.exists() || !p.hasFailedMove(e.id))
 		if e.op == client.OpPut && e.unclear() && !e.seen.exists() && e.require != (values{}) && e.meets(e.seen) { // it may be for the record that has gone
 			refusals = append(refusals, "precondition_failed", accepted)
 		}
