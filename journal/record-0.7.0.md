@@ -2,6 +2,8 @@
 
 An independent tester (a model) played [the recorded load](../bench/record/README.md), and two older ones, on four cores of a machine whose load was between 50 and 290. No failed run was repeated.
 
+**Of 32 whole runs of the mended load, 23 held, 8 showed a fault of the product, and one cannot be judged.** Some of the 23 held only once a false alarm had been mended, as the table says. No run lost or doubled an acknowledged upload, or left a tablet unequal. The faults are of forms and of what a tablet shows.
+
 ## What is promised, and what the records check
 
 | Promise | Checked by |
@@ -30,6 +32,8 @@ It was written for 0.5.0. Each change follows a sentence of the manual.
 | An own edit may show on the other copy of a record that has just moved | A tablet's regions are not in step |
 | Stricter: a live tablet's delete destroys nothing unseen | A download between the read and the edit is no excuse any more |
 | New: forms, of which half name their record | A form replaces only what it showed, or a conflict holds that. It revives no record |
+| A put behind the tablet's own failed delete may replace what that delete had shown, and a form has applied if a conflict holds its value | False alarms of the new checks |
+| New: half of the exports may read only two regions | For the fix below |
 | New: reviewers look at a parked call's records, and force it if they lack it | As the runbook says |
 | In the history's load, every edit names its record, and a live tablet is judged as strictly as any | Without `From`, the manual allows needless conflicts, which that checker calls wrong |
 
@@ -50,16 +54,36 @@ It was written for 0.5.0. Each change follows a sentence of the manual.
 | | A restore | **2**, twice |
 | | A restore, and one with `--at` | Held: 146,684 |
 | | The live load, with an upgrade | Held |
+| 37be3f83 | An upgrade, and then a restore | Held: 199,041, after a false alarm about a put behind a failed delete |
+| | Pauses and cuts | **4** |
+| | `recover` with torn moves | Could not start: a port was taken |
+| | `recover` under faults | **5**, which the checker only counts |
+| | A restore with a tie-breaker, wiped disks and kills of all nodes; two restores | Held: 111,832; 177,574 |
+| | `--at`, and then a restore | Held: 135,889, after the same kind of false alarm |
+| | The history, on five nodes | Held: 728,935 |
+| f7c03f1c | `recover` with torn moves, twice; an upgrade and then `recover` | Held: 98,681; 148,185; 153,686 |
+| 6286af21 | Two restores; an upgrade and a restore; `recover` under faults; pauses and kills | Held: 122,497; 176,308; 112,330; 226,719 |
+| | `recover` with torn moves, twice | Held: 103,570; 92,082, after a false alarm about two forms that conflicts held |
+| | The history | A paused node was ended by SIGHUP, which neither the load nor the product sends. Its sender is unknown. All else held |
+| | The live load, with an upgrade | Held |
+| e90b0d34 | Two restores; `recover` with torn moves, twice; pauses and kills | Held: 115,964; 110,461; 119,994; 192,918 |
+| | An upgrade and a restore | A tablet of 0.6.0 hid its edit behind its own move, which is that release's `waiting-moves-misshown` |
+| | `recover` under faults | **6**, before the recovery |
+| | The history; the live load, with an upgrade | Held: 466,630; held |
+| 9ea615bc | A restore; `recover` under faults | Held: 137,412; 107,875 |
 
 (a) Each had met `deleted`, which the office has as a conflict. Those records lack the conflicts, which were read from then on.
 
 ## What they found
 
-1. **A form revived a deleted record.** The app read it, dropped its need, and saved it without `From` after the office had deleted it. There was no problem or conflict. It repeats every time, also with no sync in between.
+1. **A form revived a deleted record.** The app read it, dropped its need, and saved it without `From` after the office had deleted it. There was no problem or conflict. It repeats every time, also with no sync in between. It is open as `form-outlasts-need`.
 2. **After a restore, a read showed a call's append without its add,** for under a second, on the row of a record that others had moved. This is the untraced read of [0.6.0's last runs](last-runs-0.6.0.md), and [the known cost of an earlier fix](bugs/restore-shows-saved-add-twice-on-moved-record.md). It is open as `restore-hides-add-of-moved-record`.
 3. **`recover` parked two calls that had survived,** behind a lost call to another record with the same id. Each had applied once. That is one of the `needless-problems`.
+4. **A form overwrote a downloaded value with no conflict,** after the app had dismissed an earlier form's problem with that field. Another tester had found it too, and 4463ad76 is its fix. It showed in one run only, so the runs since prove little.
+5. **An edit reached another record that had taken its id.** The app had read its own create, which then failed. A script shows it with `From` too, and for a record that moves in. It is open as `form-reaches-stranger`.
+6. **Two records lacked the tablet's saved edits for about a second,** after it had moved each to the region in which those were saved. One move was of a stale copy. The other was not traced, and neither was reproduced. They are among the *untraced-reads-after-moves*.
 
-[The older recoveries](recorded-recoveries.md) had untraced calls that applied in part, doubled appends and stale rows. None of those showed here.
+[The older recoveries](recorded-recoveries.md) had untraced calls that applied in part, an untrue refusal, doubled appends and stale rows. None of those showed in these 27 runs with a restore or a recovery.
 The request that a restored store once showed twice was not looked for, since these loads have no PostgreSQL.
 
 ## Trying to break the nodes' and the office's changes
@@ -70,6 +94,8 @@ The request that a restored store once showed twice was not looked for, since th
 | Crowds of up to 60 lists, feeds, groups, appends, adds, changes of place, moves, splits and deletes, on records of 3.2 MB with `previous` on. The node had 256 MiB, and a disk of 700 or 2,200 MiB | Held. It took 189 MiB at most, refused writes at its reserve, and started again after a kill with as many records |
 | `status` each second, while a backup with `--keep 10s` is pruned | Green, 20 times of 20 |
 | A base, or `continuous.json`, is deleted from the backup | A warning within 12 s, which ended when the file was put back |
+| The backup's chains are all deleted | It starts afresh within three seconds, and verifies. `status` stays green, and only the log says that the earlier points are gone |
+| A drained node, a trim and 30 syncs; a paused node; a deleted point | Green; a warning until it wakes; a warning |
 | The backup's head or its notes on access are deleted | Green, and `verify --quick` passed |
 | An attachment is deleted from the backup | **Green, though `verify` fails.** Open as `backup-green-without-attachments`. Listing millions of attachments each minute would cost too much, so the fix has to sample them |
 | A base is cut to no bytes | Green, though `verify` fails. The manual promises a warning only for what has gone |
