@@ -144,6 +144,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [An independent check of 0.5.0](independent-check.md) | Do the promises hold for a checker that was not written beside the code? |
 | [The recorded load on 0.7.0](record-0.7.0.md) | Does an independent record of clients under faults keep every promise, with open forms and parked calls? |
 | [The last runs of 0.6.0](last-runs-0.6.0.md) | What was played after the last fixes, and what did it find? |
+| [The cases on 0.7.0](cases-on-0.7.0.md) | Which of the independent testers' cases no longer pass, and why? |
 | [Planted bugs](planted-bugs.md) | Which of the checker's own tests passed by luck, and which of its rules were too wide? |
 | [Stories](stories.md) | How is the tablet library checked against its manual, and what has that found? |
 | [Changed tests](changed-tests.md) | Is each test that a fix changed as strict as it was? |
