@@ -115,3 +115,20 @@ Every median lies within its parent's range, so these runs show only that none o
 
 At the median a reconnect costs 4% less and a day's write 4% more, and the ranges overlap in both. PostgreSQL takes over twice the CPU for a reconnect, but 22% less over the day.
 In the first run of 0.5.0 the machine waited 49 s for its host's cores, against 2 to 20 s in the others. The fixes that came after 6c265cff are not in this comparison.
+
+## The fixes after 0.6.0
+
+`bench/compare --scale 0.02 --systems grouplog --records FOLDER` (2,400 reconnects), on an otherwise idle virtual machine with 32 cores, three times each way in turn, with no warm-up.
+Each commit ran under its own simulator. The tablets' CPU is `simulator.cpu_s` in the report.
+
+| | 0.6.0 (cc19e32f) | 6286af21 |
+|---|---|---|
+| CPU-ms a reconnect | 5.33, 5.12, 5.27 | 5.67, 5.55, 5.22 |
+| CPU-ms for one of the day's writes | 3.68, 3.74, 3.55 | 3.89, 3.56, 3.45 |
+| p99 wait on the servers, s | 0.08, 0.08, 0.08 | 0.08, 0.08, 0.08 |
+| The tablets' CPU, s | 18.5, 17.4, 17.9 | 25.7, 25.5, 24.2 |
+| kB downloaded | 41, 41, 41 | 42, 41, 41 |
+
+At the median a reconnect costs the servers 5% more. That is above 0.6.0's range, though the two ranges overlap.
+The tablets take 43% more CPU, and those ranges do not overlap. The figure covers the whole simulator, so these runs do not say whether the client library or the simulator's own work grew.
+No run had a violation or a failed tablet. No fix was timed by itself, nor any that came after 6286af21.
