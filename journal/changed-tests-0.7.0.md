@@ -70,3 +70,12 @@ Each was matched to its entry, and each test that an entry names exists. The del
 
 The changelog now has each: a put behind a pending move or a parked call may be aborted; an edit may conflict with the tablet's own failed one; and the two kinds of parking above.
 The promises had also said that any VMClock device guards a machine. It must be readable, and count restores.
+
+## Later changes, up to 514ac133
+
+| Change | Verdict |
+|---|---|
+| 6286af21, the stories after a failed move | Was **looser**: every later unnamed edit of that id could conflict. 9ea615bc leaves that to a put of a record that has gone. CI's 800 stories with forms passed with it. Such a put may still conflict though no download has changed its record |
+| 0528a904, a retried put's doubtful removal | Within the manual. The removal must be made, or be in a conflict |
+| e90b0d34, a form's put and a failed edit that it never had | The old demand was the bug. **The model still accepts that outcome,** and only two tests in `client` forbid it |
+| The planted add; the recorded load's narrow exports and overwritten forms | As strict. The same bug is planted, other exports must still be complete, and a conflict that holds a value shows that it had applied |
