@@ -97,6 +97,7 @@ fun main() {
             val attaching = launch { tablet.attach(order, "photo", "a.jpg", "photo $round".byteInputStream()) }
             launch { tablet.setUser("ben") }.join()
             attaching.join()
+            tablet.setUser("ana") // he cannot read her edits
             assertEquals(List(5) { "ana" }, tablet.unsaved().takeLast(5).map { it.author })
             assertEquals("fuse $round", tablet.get(order)?.fields?.get("note"))
         }

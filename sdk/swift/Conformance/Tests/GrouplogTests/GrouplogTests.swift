@@ -76,6 +76,7 @@ final class GrouplogTests: XCTestCase {
     try await tablet.apply(.put(order, [:]))
     for round in 0..<100 {
       for task in await Self.typeAndSignOut(on: tablet, round) { try await task.value }
+      try await tablet.setUser("ana")  // he cannot read her edits
       let fields = try await tablet.get(order)?.fields
       let authors = try await tablet.unsaved().suffix(5).map(\.author)
       XCTAssertEqual(fields?["note"], .string("fuse \(round)"))
