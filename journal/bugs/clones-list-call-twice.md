@@ -16,4 +16,5 @@ Leaving it out was rejected, since two equal calls in one millisecond have the s
 **Left.** Such a call is still listed twice, against the manual, so its script stays among the open bugs. It no longer counts twice unless forced.
 
 **Again in 0.7.0, after a restore.** [A copy now hands in a call whose number the other has taken](clone-loses-listed-call-in-restore.md). If the call had followed its record in the lost history, the office can get it twice, once as `may_have_applied`.
-A second reader (a model) found that in two kept stories and in seed 550, which passed through an allowance of the model. It is open as `clones-list-call-twice-after-restore`. The likely cause, by reading, is that `doubtHandIns` leaves the hand-in in the region that the call had followed to.
+A second reader (a model) found that in two kept stories and in seed 550, which passed through an allowance of the model.
+The office lists a call once in each region, and that copy handed it in where it had followed its record to. It now goes back to the region that it was made for (`unfollow`). Doing so only for a stored hand-in mended the two stories and not seed 550, whose saved call is handed in afresh. The allowance is gone.

@@ -86,6 +86,9 @@ func (v *verdicts) handIn(rows []*editRow, doubt string) bool {
 		h.List.Edits[i] = v.withSource(e, e.Edit.Edit)
 	}
 	h.Region = regionFor(h.List.Edits, h.Region)
+	if doubt == wire.CodeSequenceReused {
+		h.Region = cmp.Or(unfollow(h.List.Edits), h.Region)
+	}
 	if first.hops == hopsOfArrivedMove { // the office is given the move that the app made
 		move := proto.CloneOf(first.Edit.Edit)
 		move.Op, move.MovedTo, move.Followed = pb.Edit_MOVE, first.Region, nil
@@ -179,10 +182,28 @@ func (v *verdicts) doubtHandIns(calls map[int64]bool, parked int) {
 		default:
 			if list := v.handInList(call); len(list.Calls) > 0 {
 				list.Calls[0].Reason = wire.CodeSequenceReused
-				v.exec("UPDATE hand_ins SET edits = ? WHERE call = ?", list, call)
+				origin := unfollow(list.Edits)
+				v.exec("UPDATE hand_ins SET edits = ?, region = coalesce(nullif(?, ''), region) WHERE call = ?", list, origin, call)
 			}
 		}
 	}
+}
+
+// unfollow takes a call back to the region that it was made for, and returns that, or "" if it has not followed its records from one.
+// The office lists a call once in each region, and a copy of the store that has not followed them hands it in there.
+func unfollow(edits []*pb.Edit) string {
+	if len(edits) == 0 {
+		return ""
+	}
+	origin := edits[0].Followed.GetOrigin()
+	if origin == "" || slices.ContainsFunc(edits, func(e *pb.Edit) bool { return e.Followed.GetOrigin() != origin || len(e.Escrow) > 0 }) {
+		return ""
+	}
+	for i, e := range edits {
+		edits[i] = proto.CloneOf(e)
+		edits[i].Followed = nil
+	}
+	return origin
 }
 
 // EndHandIn implements device.Store.
