@@ -10,7 +10,7 @@ A model that wrote none of these changes read every changed or deleted test, che
 | The checker accepts `outcome_unknown` | The fitters share that code, so it passed in runs without a restore too | Accepted only with restores |
 | The stories: a call behind a parked one | Any later call on any of its ids could be parked. That would have passed the first version of the rule, which parked plain jobs | It has the manual's cases |
 | The stories: a put behind a failed edit | It could be aborted after any restore, or while any call on any id was parked | It takes a move or a parked call of the same id. A move that has been saved still counts |
-| The stories: a listing that `may_have_applied` | **It hid a regression.** Two kept stories and seed 550 list one call twice | [An open bug](bugs/clones-list-call-twice.md) with a script. **The allowance stays until that is fixed** |
+| The stories: a listing that `may_have_applied` | **It hid a regression.** Two kept stories and seed 550 list one call twice | [The bug](bugs/clones-list-call-twice.md) was fixed after this reading, and the allowance removed |
 | `TestEditsOfARecordThatOthersMoveKeepTheirOrderAfterRestores` | It no longer read the tablet's own copy, and took any five problems | Both are checked |
 | `TestEachAppendComesBackOnceAndInOrderWhateverIsRestored` | An append that had applied could be a problem of any kind | Each problem must be parked |
 | `TestAddOfARecordThatHasMovedSinceTheBackupNeverShowsTwice` | With a problem, any sum but 20 passed | Only 10 or 15 |
@@ -77,5 +77,5 @@ The promises had also said that any VMClock device guards a machine. It must be 
 |---|---|
 | 6286af21, the stories after a failed move | Was **looser**: every later unnamed edit of that id could conflict. 9ea615bc leaves that to a put of a record that has gone. CI's 800 stories with forms passed with it. Such a put may still conflict though no download has changed its record |
 | 0528a904, a retried put's doubtful removal | Within the manual. The removal must be made, or be in a conflict |
-| e90b0d34, a form's put and a failed edit that it never had | The old demand was the bug. **The model still accepts that outcome,** and only two tests in `client` forbid it |
+| e90b0d34, a form's put and a failed edit that it never had | The old demand was the bug. The model still accepted that outcome, and was made to forbid it after this reading |
 | The planted add; the recorded load's narrow exports and overwritten forms | As strict. The same bug is planted, other exports must still be complete, and a conflict that holds a value shows that it had applied |

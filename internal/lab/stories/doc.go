@@ -42,5 +42,4 @@
 //	split A                     gives each place a group. "merge A q" joins one to its neighbour
 //	backup 1                    of the cluster, as 1 or 2. "restore 1" restores it
 //	trim                        trims the cluster's log, so that tablets get snapshots
-//	strict                      ends the model's allowance for the open bug clones-list-call-twice-after-restore
 package stories

@@ -270,7 +270,7 @@ func (p *player) judgeLeftOut(e *edit) error {
 // leavesAsRead reports whether an edit gives a field the value that its form showed.
 func (e *edit) leavesAsRead(s slot) bool { return e.form != nil && e.form.seen[s] == e.values[s] }
 
-// takesOver reports whether a form's put has a field's value only from the record. Its author has not asked for that, so it need not outlast the edit that made it.
+// takesOver reports whether a form's put has a field's value only from the record. Its author has not asked for that, so it must not outlast the edit that made it.
 func (e *edit) takesOver(s slot) bool {
 	return e.form != nil && e.stale != nil && s != place && e.stale[s] != e.values[s] && e.stale[s] == e.form.seen[s]
 }

@@ -321,7 +321,7 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 		case e.op == client.OpPut && x.parked.has(int(s)) && e.seen[s] == value:
 			// "It does not repeat a parked add or append."
 		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value) || e.leavesAsRead(s) || e.takesOver(s),
-			x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s)) || e.doubts(s)):
+			(x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))) && !e.takesOver(s) || e.doubts(s)):
 			// A put merges as a patch of what it changes, and this it does not.
 		case !ch.allowed((x.mayLack(s, record[s]) || e.doubts(s) || x.blurred.has(int(s))) && (onServer || s == serverWins),
 			(x.mayHave(s, record[s]) || e.seen[s] == record[s] || e.form != nil && e.form.knows(s, record[s])) && e.mayReplace(s, record[s]) || !onServer):

@@ -94,8 +94,6 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 		return slices.ContainsFunc(p.tablets, func(t *tablet) bool { return t.lost(e).has(int(s)) }) ||
 			e.op == client.OpPut && (e.values[s] == e.seen[s] || e.leavesAsRead(s) || p.model.expects(e, f).mayHave(s, e.values[s]))
 	}
-	// Other stories allow for the open bug clones-list-call-twice-after-restore.
-	strict := slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "strict" })
 	for _, c := range p.model.calls {
 		// After a restore a store cannot tell what its copy has done, and its listing says so. A review of that has to be forced.
 		listings, hedged := 0, 0
@@ -108,7 +106,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 				listings++
 			}
 		}
-		if listings > 1 || listings == 1 && (w.outcomes[c.number].applied() || hedged > 0 && strict) {
+		if listings > 1 || listings == 1 && (w.outcomes[c.number].applied() || hedged > 0) {
 			return failf("office-twice", "%v is among the refused calls %d times, and %s", c, listings+hedged, w.outcomes[c.number].describe())
 		}
 		if listings+hedged > 0 || p.model.restored.has(c.number) && w.outcomes[c.number].applied() {

@@ -36,7 +36,7 @@ var (
 	verbs = map[string][]int{
 		"sync": {0, 3}, "cut": {0}, "drop": {0}, "needs": {0, 1, 2, 3}, "user": {1}, "withdraw": {1}, "retry": {1}, "dismiss": {1},
 		"reopen": {0}, "kill": {0}, "clone": {0}, "swap": {0}, "split": {1}, "merge": {2}, "trim": {0}, "backup": {1}, "restore": {1},
-		"open": {2}, "list": {0}, "quiet": {0}, "strict": {0},
+		"open": {2}, "list": {0}, "quiet": {0},
 	}
 )
 
