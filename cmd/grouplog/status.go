@@ -133,7 +133,9 @@ func nodeRow(n cluster.NodeStatus) []any {
 func describe(findings []cluster.Finding) string {
 	var lines []string
 	for _, f := range findings {
-		lines = append(lines, oneLine(f.Text))
+		if f.Kind != cluster.NodeNotes { // the table has them, and scripts count them there
+			lines = append(lines, oneLine(f.Text))
+		}
 	}
 	return strings.Join(lines, "\n")
 }

@@ -26,6 +26,9 @@ type Finding struct {
 	Text  string `json:"text"`
 }
 
+// NodeNotes is the kind of the finding that points to the nodes' own notes.
+const NodeNotes = "node_notes"
+
 type findings []Finding
 
 func (f *findings) add(when bool, kind string, level Level, format string, args ...any) {
@@ -99,7 +102,7 @@ func (f *findings) addNotes(nodes []NodeStatus) int {
 		}
 	}
 	if len(names) > 0 {
-		f.add(true, "node_notes", level, "See the notes of %s: %s.", strings.Join(names, ", "), notes[0])
+		f.add(true, NodeNotes, level, "See the notes of %s: %s.", strings.Join(names, ", "), notes[0])
 	}
 	return len(names)
 }
