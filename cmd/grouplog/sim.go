@@ -147,10 +147,11 @@ func pageCacheFlag(cmd *cobra.Command, o *sim.Options) {
 	cmd.Flags().DurationVar(&o.DropPageCache, "drop-page-cache", 0, "put the servers' files out of memory this often in the window, such as every 1s")
 }
 
-// reportFlags adds --report and --plot, and returns the function that ends a command with a run's result.
+// reportFlags adds --report, --plot and --tablets, and returns the function that ends a command with a run's result.
 func reportFlags(cmd *cobra.Command) (output func(*report.Report, error) error) {
 	path := cmd.Flags().String("report", "", "write the report to this JSON `file`")
 	plot := cmd.Flags().String("plot", "", "draw the waits over time in this SVG `file`")
+	tablets := cmd.Flags().String("tablets", "", "write what was measured of each tablet to this CSV `file`")
 	return func(r *report.Report, err error) error {
 		if r == nil {
 			return err
@@ -161,6 +162,9 @@ func reportFlags(cmd *cobra.Command) (output func(*report.Report, error) error) 
 		}
 		if *plot != "" {
 			err = errors.Join(err, r.Plot(*plot))
+		}
+		if *tablets != "" {
+			err = errors.Join(err, r.SaveTablets(*tablets))
 		}
 		return errors.Join(err, r.Err())
 	}

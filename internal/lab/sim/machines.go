@@ -18,6 +18,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/rendezvous"
+	"github.com/grouplog/grouplog/internal/lab/sim/usage"
 )
 
 // The steps of a run on many machines, in order. Those that end in a number are the parts' meetings.
@@ -112,7 +113,16 @@ func runMachine(ctx context.Context, o MachineOptions, role string, play func(co
 	own := m.Options
 	m.Options, m.servers = m.plan.Options, len(m.keys.Members)
 	m.Binary, m.Log, m.filesForTablets, m.Prepared = own.Binary, own.Log, own.filesForTablets, filepath.Join(m.dir, "prepared")
+	defer background(ctx, m.logUsage)()
 	return play(ctx, m)
+}
+
+// logUsage shows where the machine's time goes, beside its record.
+func (m *machine) logUsage(ctx context.Context) {
+	err := createFile(filepath.Join(m.dir, m.name+".csv"), func(w io.Writer) error { return usage.LogMachine(ctx, w, time.Second) })
+	if err != nil {
+		m.logf("the machine's usage is not logged: %v", err)
+	}
 }
 
 // freshFolder returns the machine's folder for this run alone.

@@ -90,12 +90,14 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"` // the first failures and violations
 	Events   []Event  `json:"events,omitempty"`
 	Minutes  []Minute `json:"minutes"`
+	Spreads  []Spread `json:"spreads"`
 	Timeline []Slice  `json:"timeline"`
 
 	// Waits has the reconnects'. The caller adds those of live tablets.
 	Waits Waits `json:"-"`
 
 	workload  *workload.Workload
+	tablets   []Tablet
 	spanWaits map[int]float64
 }
 
@@ -167,7 +169,7 @@ type Simulator struct {
 
 // New sums up the tablets. The caller adds what only it knows, such as servers, events and checks, and calls Finish.
 func New(w *workload.Workload, tablets []Tablet) *Report {
-	r := &Report{Scale: w.Scale, WindowS: w.Window.Seconds(), Cohorts: map[string]Cohort{}, Waits: Waits{}, workload: w}
+	r := &Report{Scale: w.Scale, WindowS: w.Window.Seconds(), Cohorts: map[string]Cohort{}, Waits: Waits{}, workload: w, tablets: tablets}
 	r.Values = "bytes"
 	if w.Samples != nil {
 		r.Values = "records"
@@ -263,6 +265,7 @@ func (r *Report) worstWait(from, to float64) (worst float64) {
 func (r *Report) Finish() {
 	r.timeEvents()
 	r.timeMinutes()
+	r.timeSpreads()
 	r.timeLive()
 }
 
