@@ -156,6 +156,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [The simulator](simulator.md) | How is every tablet checked without keeping its records? |
 | [Sites and live tablets](simulator-sites.md) | How is the worst minute measured, and what does the simulator itself cost? |
 | [A simulator for a storm day](simulator-at-scale.md) | Why did a dark site never return, how do many machines keep in step, and what will full scale need? |
+| [Where the time goes](where-the-time-goes.md) | At full size, how far is the storm day from its limit, what are the servers doing, and why are the last ones last? |
 | [The worst minute](worst-minute.md) | Where is the limit when 240,000 tablets return and a site is lost? |
 | [Waiting](waiting.md) | Why did tablets wait while servers idled? |
 | [Shedding](shedding.md) | When does sending a tablet to another node help? |
