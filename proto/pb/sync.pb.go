@@ -2853,6 +2853,7 @@ type Hello struct {
 	Capability     uint32                 `protobuf:"varint,9,opt,name=capability,proto3" json:"capability,omitempty"`                               // as in SyncRequest, for what every node of the cluster does
 	RequestedTypes []string               `protobuf:"bytes,10,rep,name=requested_types,json=requestedTypes,proto3" json:"requested_types,omitempty"` // with addresses: the types that PostgreSQL owns, whose edits the device is to send as requests
 	ScopeRules     []byte                 `protobuf:"bytes,11,opt,name=scope_rules,json=scopeRules,proto3,oneof" json:"scope_rules,omitempty"`       // if the device's differ: what the identity provider's tokens may read, as JSON. Empty without a provider
+	Standbys       []string               `protobuf:"bytes,12,rep,name=standbys,proto3" json:"standbys,omitempty"`                                   // in a live reply: the nodes to try first if this one goes silent. They are unlikely to fail with it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2957,6 +2958,58 @@ func (x *Hello) GetScopeRules() []byte {
 	return nil
 }
 
+func (x *Hello) GetStandbys() []string {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+// Referral asks a device with a live reply to connect to another node, and to leave this one once it has. The reply goes on meanwhile.
+type Referral struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"` // in the order to try them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referral) Reset() {
+	*x = Referral{}
+	mi := &file_sync_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referral) ProtoMessage() {}
+
+func (x *Referral) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
+func (*Referral) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Referral) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // TableStart opens a table's parts. Tables do not interleave.
 type TableStart struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2980,7 +3033,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3045,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3058,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{29}
+	return file_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -3105,7 +3158,7 @@ type Successor struct {
 
 func (x *Successor) Reset() {
 	*x = Successor{}
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3170,7 @@ func (x *Successor) String() string {
 func (*Successor) ProtoMessage() {}
 
 func (x *Successor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3183,7 @@ func (x *Successor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successor.ProtoReflect.Descriptor instead.
 func (*Successor) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{30}
+	return file_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Successor) GetIdSum() uint32 {
@@ -3173,7 +3226,7 @@ type RepeatMarks struct {
 
 func (x *RepeatMarks) Reset() {
 	*x = RepeatMarks{}
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3238,7 @@ func (x *RepeatMarks) String() string {
 func (*RepeatMarks) ProtoMessage() {}
 
 func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3251,7 @@ func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatMarks.ProtoReflect.Descriptor instead.
 func (*RepeatMarks) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{31}
+	return file_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RepeatMarks) GetId() string {
@@ -3236,7 +3289,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3301,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3314,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{32}
+	return file_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -3319,7 +3372,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3384,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3397,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{33}
+	return file_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -3436,7 +3489,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3501,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3514,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{34}
+	return file_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -3492,13 +3545,14 @@ type TableEnd struct {
 	Table         uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Summarize     []*SummaryWanted       `protobuf:"bytes,3,rep,name=summarize,proto3" json:"summarize,omitempty"` // with the error "unavailable": groups that are left out until a request has their summaries
+	Follows       bool                   `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"`    // with "unavailable" in a live reply: no node can answer now, and a later round brings the table once one can
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3564,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3577,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{35}
+	return file_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -3547,6 +3601,13 @@ func (x *TableEnd) GetSummarize() []*SummaryWanted {
 	return nil
 }
 
+func (x *TableEnd) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
 type Upload_Predecessor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // 0: the writer has sent nothing to this region
@@ -3557,7 +3618,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3630,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3673,7 @@ type Upload_Dependencies struct {
 
 func (x *Upload_Dependencies) Reset() {
 	*x = Upload_Dependencies{}
-	mi := &file_sync_proto_msgTypes[37]
+	mi := &file_sync_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3685,7 @@ func (x *Upload_Dependencies) String() string {
 func (*Upload_Dependencies) ProtoMessage() {}
 
 func (x *Upload_Dependencies) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[37]
+	mi := &file_sync_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3732,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[40]
+	mi := &file_sync_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3744,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[40]
+	mi := &file_sync_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3784,7 @@ type Whereabouts_Mended struct {
 
 func (x *Whereabouts_Mended) Reset() {
 	*x = Whereabouts_Mended{}
-	mi := &file_sync_proto_msgTypes[41]
+	mi := &file_sync_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3796,7 @@ func (x *Whereabouts_Mended) String() string {
 func (*Whereabouts_Mended) ProtoMessage() {}
 
 func (x *Whereabouts_Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[41]
+	mi := &file_sync_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4134,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bmendings\x18\x02 \x03(\v2\x14.grouplog.v1.MendingR\bmendings\x1a9\n" +
 	"\vPlacesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -4088,8 +4149,11 @@ const file_sync_proto_rawDesc = "" +
 	"\x0frequested_types\x18\n" +
 	" \x03(\tR\x0erequestedTypes\x12$\n" +
 	"\vscope_rules\x18\v \x01(\fH\x00R\n" +
-	"scopeRules\x88\x01\x01B\x0e\n" +
-	"\f_scope_rules\"\xe5\x03\n" +
+	"scopeRules\x88\x01\x01\x12\x1a\n" +
+	"\bstandbys\x18\f \x03(\tR\bstandbysB\x0e\n" +
+	"\f_scope_rules\"(\n" +
+	"\bReferral\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xe5\x03\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -4139,11 +4203,12 @@ const file_sync_proto_rawDesc = "" +
 	"\x06Commit\x12\x14\n" +
 	"\x05apply\x18\x01 \x03(\x04R\x05apply\x12\x12\n" +
 	"\x04keep\x18\x02 \x03(\x04R\x04keep\x12(\n" +
-	"\x05clear\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\x05clear\"\x84\x01\n" +
+	"\x05clear\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\x05clear\"\x9e\x01\n" +
 	"\bTableEnd\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x128\n" +
-	"\tsummarize\x18\x03 \x03(\v2\x1a.grouplog.v1.SummaryWantedR\tsummarize*\x1c\n" +
+	"\tsummarize\x18\x03 \x03(\v2\x1a.grouplog.v1.SummaryWantedR\tsummarize\x12\x18\n" +
+	"\afollows\x18\x04 \x01(\bR\afollows*\x1c\n" +
 	"\x05Codec\x12\b\n" +
 	"\x04ZSTD\x10\x00\x12\t\n" +
 	"\x05MODEL\x10\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
@@ -4161,7 +4226,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                  // 0: grouplog.v1.Codec
 	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
@@ -4196,20 +4261,21 @@ var file_sync_proto_goTypes = []any{
 	(*RecordRef)(nil),           // 30: grouplog.v1.RecordRef
 	(*Whereabouts)(nil),         // 31: grouplog.v1.Whereabouts
 	(*Hello)(nil),               // 32: grouplog.v1.Hello
-	(*TableStart)(nil),          // 33: grouplog.v1.TableStart
-	(*Successor)(nil),           // 34: grouplog.v1.Successor
-	(*RepeatMarks)(nil),         // 35: grouplog.v1.RepeatMarks
-	(*SnapshotRun)(nil),         // 36: grouplog.v1.SnapshotRun
-	(*Part)(nil),                // 37: grouplog.v1.Part
-	(*Commit)(nil),              // 38: grouplog.v1.Commit
-	(*TableEnd)(nil),            // 39: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil),  // 40: grouplog.v1.Upload.Predecessor
-	(*Upload_Dependencies)(nil), // 41: grouplog.v1.Upload.Dependencies
-	nil,                         // 42: grouplog.v1.Upload.MadeSinceEntry
-	nil,                         // 43: grouplog.v1.Receipt.FoundInEntry
-	(*Whereabouts_Left)(nil),    // 44: grouplog.v1.Whereabouts.Left
-	(*Whereabouts_Mended)(nil),  // 45: grouplog.v1.Whereabouts.Mended
-	nil,                         // 46: grouplog.v1.Whereabouts.PlacesEntry
+	(*Referral)(nil),            // 33: grouplog.v1.Referral
+	(*TableStart)(nil),          // 34: grouplog.v1.TableStart
+	(*Successor)(nil),           // 35: grouplog.v1.Successor
+	(*RepeatMarks)(nil),         // 36: grouplog.v1.RepeatMarks
+	(*SnapshotRun)(nil),         // 37: grouplog.v1.SnapshotRun
+	(*Part)(nil),                // 38: grouplog.v1.Part
+	(*Commit)(nil),              // 39: grouplog.v1.Commit
+	(*TableEnd)(nil),            // 40: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),  // 41: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil), // 42: grouplog.v1.Upload.Dependencies
+	nil,                         // 43: grouplog.v1.Upload.MadeSinceEntry
+	nil,                         // 44: grouplog.v1.Receipt.FoundInEntry
+	(*Whereabouts_Left)(nil),    // 45: grouplog.v1.Whereabouts.Left
+	(*Whereabouts_Mended)(nil),  // 46: grouplog.v1.Whereabouts.Mended
+	nil,                         // 47: grouplog.v1.Whereabouts.PlacesEntry
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -4224,10 +4290,10 @@ var file_sync_proto_depIdxs = []int32{
 	7,  // 9: grouplog.v1.Edit.sent:type_name -> grouplog.v1.Sending
 	6,  // 10: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	13, // 11: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	40, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	41, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	16, // 13: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	41, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
-	42, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
+	42, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	43, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
 	5,  // 16: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 17: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
 	17, // 18: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
@@ -4235,13 +4301,13 @@ var file_sync_proto_depIdxs = []int32{
 	19, // 20: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	17, // 21: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	20, // 22: grouplog.v1.Receipt.row:type_name -> grouplog.v1.Receipt
-	43, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
+	44, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
 	4,  // 24: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	36, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	37, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	4,  // 26: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	21, // 27: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	22, // 28: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	35, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
+	36, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
 	24, // 30: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
 	3,  // 31: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
 	4,  // 32: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
@@ -4251,15 +4317,15 @@ var file_sync_proto_depIdxs = []int32{
 	0,  // 36: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
 	30, // 37: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
 	23, // 38: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	44, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	45, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
-	46, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
+	45, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	46, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
+	47, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
 	28, // 42: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
 	26, // 43: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	35, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
-	34, // 45: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
+	36, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
+	35, // 45: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
 	4,  // 46: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	36, // 47: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	37, // 47: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
 	4,  // 48: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
 	17, // 49: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
 	25, // 50: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
@@ -4284,14 +4350,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[14].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[25].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[28].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[29].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,7 @@ const (
 	Heartbeat
 	Whereabouts
 	Amend
+	Referral
 )
 
 // AppendFrame appends a frame. m is nil for an empty one.
