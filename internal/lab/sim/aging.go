@@ -155,7 +155,7 @@ func (a *aging) playDay(ctx context.Context, n int, end time.Duration) (report.D
 	}
 	today.Reconnects, today.CPUMsPerReconnect = len(present), (a.serverCPU()-before).Seconds()*1000/float64(max(len(present), 1))
 	for _, k := range a.keepers {
-		today.RSSBytes = max(today.RSSBytes, usage.NewMeter(k.PID).Sample().PeakRSS)
+		today.RSSBytes = max(today.RSSBytes, usage.NewServerMeter(k.PID).Sample().PeakRSS)
 	}
 
 	today.Conflicts, err = p.resolveConflicts(ctx)

@@ -31,7 +31,7 @@ func (p *part) playDay(ctx context.Context, start time.Time) error {
 // measureDay notes the server's CPU time in that stretch.
 func (k *keeper) measureDay(ctx context.Context, start time.Time) error {
 	link.SleepUntil(ctx, start)
-	meter := usage.NewMeter(k.PID)
+	meter := usage.NewServerMeter(k.PID)
 	link.SleepUntil(ctx, start.Add(k.Scenario.DayStretch()))
 	k.record.DayCPU, k.record.DayMeasured = meter.Sample().CPU, true
 	return ctx.Err()

@@ -14,7 +14,7 @@ import (
 func (l *local) serverCPU() time.Duration {
 	total := l.closedCPU
 	for i := 0; l.cluster != nil && i < l.cluster.Size(); i++ {
-		total += l.cluster.SpentCPU(i) + usage.CPU(l.cluster.PID(i))
+		total += l.cluster.SpentCPU(i) + usage.ServerCPU(l.cluster.PID(i))
 	}
 	return total
 }

@@ -62,7 +62,7 @@ const (
 
 // awaitQuiet waits until the server's background work, such as compaction, has died down.
 func (k *keeper) awaitQuiet(ctx context.Context) error {
-	meter := usage.NewMeter(k.PID)
+	meter := usage.NewServerMeter(k.PID)
 	for deadline := time.Now().Add(quietTimeout); time.Now().Before(deadline); {
 		before := meter.Sample().CPU
 		if !link.SleepUntil(ctx, time.Now().Add(time.Second)) || (meter.Sample().CPU-before).Seconds() < quietShare {
@@ -75,7 +75,7 @@ func (k *keeper) awaitQuiet(ctx context.Context) error {
 
 // noteIdle is called once the server is quiet after its last restart, before any tablet has connected.
 func (k *keeper) noteIdle(ctx context.Context) error {
-	k.idleRSS = usage.NewMeter(k.PID).Sample().PeakRSS
+	k.idleRSS = usage.NewServerMeter(k.PID).Sample().PeakRSS
 	return k.count(ctx, 0)
 }
 
@@ -142,7 +142,7 @@ func (k *keeper) keep(over context.Context, start time.Time) (*serverRecord, err
 		_ = k.count(over, 0) // or else the reading of noteIdle stands
 		k.record.PreparedBytes, k.record.Elections = 0, nil
 		link.SleepUntil(over, start.Add(-play.MeterLead))
-		k.meter = usage.NewMeter(k.PID)
+		k.meter = usage.NewServerMeter(k.PID)
 		k.record.LiveBytes = k.meter.Sample().PeakRSS - k.idleRSS
 	}
 	faults := k.changesAhead(func(e scenario.Event) bool { return !isOfNetwork(e) && slices.Contains(e.Targets(k.servers), k.number) })

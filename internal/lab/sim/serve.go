@@ -174,7 +174,7 @@ func (m *serverMachine) setUp(ctx context.Context) (reused bool, err error) {
 
 // resume takes up a record where it was last saved. The server has yet to start, so all of its CPU will be counted.
 func (m *serverMachine) resume(saved *progress) {
-	m.record, m.meter, m.resumedAt = saved.Record, usage.NewMeter(m.PID), time.Since(saved.Start)
+	m.record, m.meter, m.resumedAt = saved.Record, usage.NewServerMeter(m.PID), time.Since(saved.Start)
 	series := m.record.CPUSeries
 	lost := time.Duration(len(series)-1) * cpuInterval
 	for time.Duration(len(m.record.CPUSeries))*cpuInterval < m.resumedAt {

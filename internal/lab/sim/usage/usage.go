@@ -3,7 +3,9 @@ package usage
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -14,6 +16,9 @@ import (
 // interval is short enough that a Go heap's peak, which is given back slowly, is not missed.
 const interval = 100 * time.Millisecond
 
+// listInterval is how often a meter looks for new children. What one has used before then is counted late.
+const listInterval = 2 * time.Second
+
 // Usage is what has been used since the meter started.
 type Usage struct {
 	CPU     time.Duration // user and system
@@ -22,17 +27,24 @@ type Usage struct {
 
 // Meter follows whichever process is one server at the moment.
 type Meter struct {
-	pid func() int
+	pid          func() int
+	withChildren bool
 
-	mu      sync.Mutex // guards the rest
-	lastPID int
-	last    Usage // of that process, since its own start
-	total   Usage
+	mu       sync.Mutex // guards the rest
+	lastPID  int
+	children []int
+	listed   time.Time             // when those were
+	last     map[int]time.Duration // each process's CPU time since its own start
+	total    Usage
 }
 
-// NewMeter starts counting now. pid returns the server's process id, or 0 while it is down.
-func NewMeter(pid func() int) *Meter {
-	m := &Meter{pid: pid}
+// NewMeter starts counting now. pid returns the process's id, or 0 while it is down.
+func NewMeter(pid func() int) *Meter { return (&Meter{pid: pid}).start() }
+
+// NewServerMeter is NewMeter that also counts the process's children, which are a server's socket workers.
+func NewServerMeter(pid func() int) *Meter { return (&Meter{pid: pid, withChildren: true}).start() }
+
+func (m *Meter) start() *Meter {
 	m.Sample()
 	m.total = Usage{PeakRSS: m.total.PeakRSS}
 	return m
@@ -62,13 +74,57 @@ func (m *Meter) Sample() Usage {
 		return m.total // it is down, or has only just started
 	}
 	if pid != m.lastPID {
-		m.lastPID, m.last = pid, Usage{}
+		m.lastPID, m.children, m.listed, m.last = pid, nil, time.Time{}, map[int]time.Duration{}
 	}
-	m.total.CPU, m.last.CPU = m.total.CPU+cpu-m.last.CPU, cpu
+	if m.withChildren && time.Since(m.listed) > listInterval {
+		m.children, m.listed = Children(pid), time.Now()
+	}
+	m.count(pid, cpu)
+	var resident uint64
 	if memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo(); err == nil {
-		m.total.PeakRSS = max(m.total.PeakRSS, int64(memory.RSS))
+		resident = memory.RSS
 	}
+	for _, child := range m.children {
+		m.count(child, CPU(child))
+		resident += ownMemory(child)
+	}
+	m.total.PeakRSS = max(m.total.PeakRSS, int64(resident))
 	return m.total
+}
+
+func (m *Meter) count(pid int, cpu time.Duration) {
+	if cpu > m.last[pid] {
+		m.total.CPU, m.last[pid] = m.total.CPU+cpu-m.last[pid], cpu
+	}
+}
+
+// Children lists a process's children. It reads the state of every process on the machine.
+func Children(pid int) (pids []int) {
+	if pid == 0 {
+		return nil
+	}
+	children, _ := (&process.Process{Pid: int32(pid)}).Children() // one that has ended has none
+	for _, child := range children {
+		pids = append(pids, int(child.Pid))
+	}
+	return pids
+}
+
+// ownMemory is what a process has resident, less the program's file, which it shares with its parent. It is 0 without Linux's /proc.
+func ownMemory(pid int) uint64 {
+	var size, resident, shared uint64
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid)) // it may have ended
+	_, _ = fmt.Sscan(string(text), &size, &resident, &shared)
+	return (resident - shared) * uint64(os.Getpagesize())
+}
+
+// ServerCPU is CPU with that of the process's running children.
+func ServerCPU(pid int) time.Duration {
+	total := CPU(pid)
+	for _, child := range Children(pid) {
+		total += CPU(child)
+	}
+	return total
 }
 
 // CPU returns a process's CPU time so far, or 0 if there is no such process.
