@@ -59,6 +59,8 @@ type Cluster struct {
 	ScrubSince func(time.Time) bool
 	// Syncs, likewise, says how the node has answered tablets lately.
 	Syncs func() RecentSyncs
+	// LiveRoom, likewise, says how many live replies it has, and can hold in all.
+	LiveRoom func() (held, room int64)
 	// Trial, likewise, says how long a trial write to the disk has been waiting. With start, it begins one if none is under way.
 	Trial func(start bool) time.Duration
 	// Backups, likewise, are asked for their status, and must have a withdrawal of access before it is reported done.

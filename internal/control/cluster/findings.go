@@ -50,6 +50,8 @@ func (s *Status) Assess() {
 	f.add(!s.Settled && down+leaderless+moving+noted == 0, "unsettled", Warn, "Not settled: %s.", s.Unsettled)
 	f.add(s.ClocksDiffer, "clocks_differ", Warn, "The nodes' clocks disagree.")
 	f.addTolerance(s) // after its causes
+	lost, left, short := liveShortage(s.Nodes)
+	f.add(short, "live_room", Warn, "TOO LITTLE ROOM FOR LIVE TABLETS: %d are connected, and without %s the rest could hold %d. Raise --memory, or add nodes.", left.Held, lost, left.Room)
 	f.add(s.Restoration.Intent == Rehearse, "rehearsal", Warn, "THIS IS A REHEARSAL. Keep real tablets away.")
 	f.add(s.TabletsHeld, "tablets_held", Bad, "TABLETS ARE HELD OFF until `grouplog tablets release`.")
 	if s.Backups != nil {

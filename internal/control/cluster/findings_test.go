@@ -35,6 +35,7 @@ func TestEveryKindOfTroubleIsFound(t *testing.T) {
 		{"node_notes", Warn, "DISK NEARLY FULL", func(s *Status) { s.Nodes[0].Notices = []string{"DISK NEARLY FULL"} }},
 		{"unsettled", Warn, "2 shards lack a copy", func(s *Status) { s.Settled, s.Unsettled = false, "2 shards lack a copy" }},
 		{"clocks_differ", Warn, "clocks", func(s *Status) { s.ClocksDiffer = true }},
+		{"live_room", Warn, "120 are connected, and without site a the rest could hold 100", func(s *Status) { s.Nodes = nodesHolding(40, "a/1", "a/2", "b/1") }},
 		{"rehearsal", Warn, "REHEARSAL", func(s *Status) { s.Restoration.Intent = Rehearse }},
 		{"tablets_held", Bad, "HELD OFF", func(s *Status) { s.TabletsHeld = true }},
 		{"folder_gap", Warn, "taken from here", func(s *Status) { s.FolderGaps = []FolderGap{{"here", []string{"there"}}} }},

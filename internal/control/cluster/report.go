@@ -29,6 +29,7 @@ type report struct {
 	Health      Health
 	Files       FileHealth
 	Syncs       RecentSyncs
+	Live        LiveRoom
 	Started     time.Time
 	Version     string
 	Format      int
@@ -165,6 +166,9 @@ func (c *Cluster) report() report {
 	}
 	if c.Syncs != nil {
 		r.Syncs = c.Syncs()
+	}
+	if c.LiveRoom != nil {
+		r.Live.Held, r.Live.Room = c.LiveRoom()
 	}
 	for i := range c.applied {
 		r.Work = append(r.Work, work{c.applied[i].Load(), c.served[i].Load()})

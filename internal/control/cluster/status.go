@@ -74,6 +74,7 @@ type NodeStatus struct {
 	Generation  int       `json:"generation,omitempty"`
 	CertExpires time.Time `json:"cert_expires,omitzero"`
 	Disk        Disk      `json:"disk,omitzero"`
+	Live        LiveRoom  `json:"live,omitzero"`
 
 	Files FileHealth `json:"files,omitzero"`
 }
@@ -173,7 +174,7 @@ func summarize(view *placement.View, seen reports) *Status {
 		r, up := seen[n.ID]
 		node := NodeStatus{
 			Node: n, Up: up, Replicas: seen.mayHold(view, n.ID), Health: r.Health, Files: r.Files, Version: r.Version, Started: r.Started,
-			Elections: r.Replicas.Elections, Handovers: r.Replicas.Handovers, Generation: r.Generation, CertExpires: r.CertExpires, Disk: r.Disk,
+			Elections: r.Replicas.Elections, Handovers: r.Replicas.Handovers, Generation: r.Generation, CertExpires: r.CertExpires, Disk: r.Disk, Live: r.Live,
 		}
 		for _, led := range leaders {
 			if led.Leader == n.ID {
