@@ -12,6 +12,9 @@ func (r *Reply) Readable() <-chan struct{} {
 	if r.readable == nil {
 		readable := make(chan struct{})
 		r.readable = readable
+		if referral := r.Body.referral; referral != nil && referral.mayArrive() {
+			go r.Body.leaveOnArrival(referral, readable)
+		}
 		go func() {
 			defer close(readable)
 			_, r.peekErr = r.Peek(1)

@@ -28,7 +28,8 @@ type Body struct {
 	closed   bool
 	leaving  atomic.Bool // the caller has closed the connection under a read, which is not the node's fault
 
-	replacedBy string // the node that a probe has reached, after this connection went silent
+	replacedBy string    // the node that a probe has reached, after this connection went silent
+	referral   *referral // the latest
 }
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
@@ -110,6 +111,10 @@ func (b *Body) Close() {
 		return
 	}
 	b.closed = true
+	if b.referral != nil {
+		b.referral.cancel()
+		<-b.referral.done
+	}
 	if b.unwatch() && b.ended && !b.response.Close {
 		// The last write may be about to return, or may be stuck behind a node that answered without reading it.
 		select {
@@ -133,6 +138,11 @@ func (b *Body) Avoid() { b.client.avoid(b.conn.address) }
 // Refused notes a refusal, and returns it.
 // An overloaded node that keeps the connection is not avoided: its peers are likely as busy, and a new handshake would add to their load.
 func (b *Body) Refused(refusal *wire.Refusal) error {
+	if refusal.Retryable() {
+		if err := b.referred(); err != nil {
+			return err
+		}
+	}
 	if refusal.Code == wire.CodeOverloaded {
 		b.client.sentAway()
 	}
@@ -159,6 +169,9 @@ func (b *Body) Broke(err error) error {
 	if replacement != nil {
 		b.client.options.Pool.put(replacement)
 		b.replacedBy = replacement.address
+	}
+	if err := b.referred(); err != nil {
+		return err
 	}
 	if b.ctx.Err() != nil {
 		return context.Cause(b.ctx)

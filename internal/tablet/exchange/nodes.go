@@ -9,20 +9,23 @@ import (
 // shunFor is how long a node that failed is tried only after all the others.
 const shunFor = time.Minute
 
-// Learn puts the cluster's own list of nodes before the configured ones. Its first address leads the device's home shard,
-// and the first home addresses hold it. Each class is shuffled, so that a fleet spreads out.
-// The second address leads while the first is down.
+// Learn puts the cluster's own list of nodes before the configured ones. The first home addresses hold the device's home shard, and
+// are in the order for this device. The others are shuffled, so that a fleet spreads out.
 func (c *Client) Learn(addresses []string, home int) {
 	if c.options.OnlyAddresses {
 		return
 	}
 	home = min(home, len(addresses))
-	leader, successor := min(home, 1), min(home, 2)
 	var order []string
 	if c.options.PreferAddresses {
 		order = slices.Clone(c.options.Addresses)
 	}
-	for _, class := range [][]string{addresses[:leader], addresses[leader:successor], addresses[successor:home], addresses[home:], c.options.Addresses} {
+	for _, address := range addresses[:home] {
+		if !slices.Contains(order, address) {
+			order = append(order, address)
+		}
+	}
+	for _, class := range [][]string{addresses[home:], c.options.Addresses} {
 		for _, i := range rand.Perm(len(class)) {
 			if !slices.Contains(order, class[i]) {
 				order = append(order, class[i])
@@ -45,10 +48,24 @@ func (c *Client) Addresses() []string {
 	}
 	list := slices.Clone(c.addresses)
 	slices.SortStableFunc(list, func(a, b string) int { return c.failedAt[a].Compare(c.failedAt[b]) })
-	if i := slices.Index(list, c.preferred); i > 0 {
-		list = slices.Insert(slices.Delete(list, i, i+1), 0, c.preferred)
+	toFront := func(address string) {
+		if i := slices.Index(list, address); i > 0 {
+			list = slices.Insert(slices.Delete(list, i, i+1), 0, address)
+		}
 	}
+	for _, address := range slices.Backward(c.standbys) {
+		toFront(address)
+	}
+	toFront(c.preferred)
 	return list
+}
+
+// standBy has these nodes tried next after the present one, each until it fails. The cluster has just heard from them, so that
+// outweighs an earlier failure, which was most likely the link's.
+func (c *Client) standBy(addresses []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.standbys = slices.Clone(addresses)
 }
 
 // Prefer makes a node the first to be tried, until it fails or the client is closed.
@@ -68,6 +85,7 @@ func (c *Client) avoid(address string) {
 	}
 	c.lastAvoided = address
 	c.failedAt[address] = time.Now()
+	c.standbys = slices.DeleteFunc(c.standbys, func(standby string) bool { return standby == address })
 	if c.preferred == address {
 		c.preferred = ""
 	}

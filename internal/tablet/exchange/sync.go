@@ -43,6 +43,9 @@ var syncCodes = []string{
 func (c *Client) Stream(ctx context.Context, request Request) (*Reply, error) {
 	header := syncHeader.Clone()
 	maps.Copy(header, request.Header)
+	if c.followsReferrals() {
+		header.Set(wire.ReferralsHeader, "1")
+	}
 	request.Method, request.Path, request.Header, request.codes = http.MethodPost, wire.SyncPath, header, syncCodes
 	body, err := c.Do(ctx, request)
 	if err != nil {
@@ -60,10 +63,13 @@ func (c *Client) Stream(ctx context.Context, request Request) (*Reply, error) {
 	if len(r.Hello.Addresses) > 0 {
 		c.Learn(r.Hello.Addresses, int(r.Hello.Home))
 	}
+	if len(r.Hello.Standbys) > 0 && c.followsReferrals() {
+		c.standBy(r.Hello.Standbys)
+	}
 	return r, nil
 }
 
-// Next returns the next frame. It skips heartbeats, and returns an Error frame as a *wire.Refusal.
+// Next returns the next frame. It skips heartbeats, follows referrals, and returns an Error frame as a *wire.Refusal.
 func (r *Reply) Next() (wire.Kind, []byte, error) {
 	if r.readable != nil {
 		<-r.readable
@@ -85,6 +91,8 @@ func (r *Reply) Next() (wire.Kind, []byte, error) {
 				return 0, nil, r.Body.foreign()
 			}
 			return 0, nil, r.Body.Refused(wire.RefusalFor(wire.ErrorOf(&e)))
+		case kind == wire.Referral:
+			r.Body.follow(payload)
 		case kind != wire.Heartbeat:
 			return kind, payload, nil
 		case r.Heartbeat != nil:
