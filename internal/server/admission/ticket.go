@@ -183,13 +183,16 @@ func (t *Ticket) bulkRefusalLocked() error {
 
 // GoLive is GoLiveKeeping for a request that waits in its handler, with all that net/http holds for it.
 // Such requests are few, so one that is refused does not queue behind the devices that poll.
-func (t *Ticket) GoLive() error {
-	return t.goLive(smallLive+liveBytes, func(time.Time) time.Duration { return soonestPoll })
-}
+func (t *Ticket) GoLive() error { return t.GoLiveOrElsewhere(smallLive + liveBytes) }
 
 // GoLiveKeeping moves a request that has been answered to the limit for live replies. It keeps so many bytes of its
 // request, and a large one counts as several. Its reservations must have been released.
 func (t *Ticket) GoLiveKeeping(bytes int64) error { return t.goLive(bytes, t.control.nextPollLocked) }
+
+// GoLiveOrElsewhere is GoLiveKeeping for a device that has somewhere else to go, and so needs no turn to poll.
+func (t *Ticket) GoLiveOrElsewhere(bytes int64) error {
+	return t.goLive(bytes, func(time.Time) time.Duration { return soonestPoll })
+}
 
 func (t *Ticket) goLive(bytes int64, retryAfter func(now time.Time) time.Duration) error {
 	c := t.control

@@ -81,7 +81,7 @@ func (all audiences) markDue(table record.Table) {
 func (all audiences) dismiss(a *audience) {
 	for _, s := range a.members {
 		s.audience = nil
-		s.reply.fallBehind(lag{s.number, a.at})
+		s.reply.fallBehind(lag{s, a.at})
 	}
 	all.remove(a)
 }
@@ -89,12 +89,13 @@ func (all audiences) dismiss(a *audience) {
 // advance queues an update for an audience, which then joins any other that stands where it has got to. It adds the replies that
 // have yet to be woken to unwoken.
 func (all audiences) advance(a *audience, u *update, unwoken []*liveReply) []*liveReply {
+	wide := len(a.members) >= wideAudience
 	for i := len(a.members) - 1; i >= 0 && len(u.payload) > 0; i-- {
-		if s := a.members[i]; s.reply.enqueue(delivery{u, s.number}) {
+		if s := a.members[i]; s.reply.enqueue(delivery{u, s.number}, wide) {
 			unwoken = append(unwoken, s.reply)
 		} else {
 			all.leave(s)
-			s.reply.fallBehind(lag{s.number, a.at})
+			s.reply.fallBehind(lag{s, a.at})
 		}
 	}
 	others := all.byTable[a.table]

@@ -44,7 +44,7 @@ func newCrowd(g *Gateway) *crowd {
 	c := &crowd{feeds: map[replica.ShardID]*feed{}, gate: cores.NewGate(), senders: senders{work: make(chan struct{}, 1)}, replies: map[*liveReply]struct{}{}}
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, id := range g.router.Shards() {
-		c.feeds[id] = &feed{Gateway: g, shard: id, audiences: newAudiences()}
+		c.feeds[id] = &feed{Gateway: g, shard: id, audiences: newAudiences(), paces: paces{}}
 	}
 	return c
 }
@@ -73,6 +73,12 @@ func (c *crowd) all() []*liveReply {
 	return slices.Collect(maps.Keys(c.replies))
 }
 
+func (c *crowd) size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.replies)
+}
+
 // endOldest ends a device's oldest live reply. One whose link has dropped stays open until a heartbeat fails, and many would lock it out.
 func (c *crowd) endOldest(device string) {
 	own := slices.DeleteFunc(c.all(), func(l *liveReply) bool { return l.grant.Device != device || l.ctx.Err() != nil })
@@ -87,6 +93,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	for range cores.All {
 		c.running.Go(func() { c.senders.run(ctx) })
 	}
+	c.running.Go(func() { loops.Every(ctx, checkPeriod, nil, g.surveyIfDue) })
 	c.running.Go(func() { loops.Every(ctx, spreadPeriod, nil, g.spread) })
 	cutOff, known := 0, roster{}
 	loops.Every(ctx, checkPeriod, nil, func(context.Context) {

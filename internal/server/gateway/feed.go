@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/grouplog/grouplog/internal/base/cores"
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -16,9 +17,8 @@ import (
 )
 
 const (
-	// A change is sent at once. Those that follow it gather for leastPause, or for long enough that sending takes a fraction of the cores.
-	leastPause, longestPause = 25 * time.Millisecond, time.Second
-	pausePerReader           = 40 * time.Microsecond
+	// passPause lets the changes that follow a shard's pass gather. Each region also has a pace of its own (pace.go).
+	passPause = 25 * time.Millisecond
 	// pollPause bounds the polls of a shard that commits without rest, and failurePause the attempts on one that does not answer.
 	pollPause, failurePause = 10 * time.Millisecond, 100 * time.Millisecond
 	// feedPatience is how many checks may find that a feed has not heard from its leader, or has not finished planning.
@@ -34,6 +34,7 @@ type feed struct {
 
 	mu sync.Mutex // is taken before any reply's
 	audiences
+	paces   paces
 	applied uint64             // the Raft index up to which changes have marked their audiences
 	stop    context.CancelFunc // nil unless it runs
 	wake    chan struct{}
@@ -81,7 +82,6 @@ func (f *feed) locked(ctx context.Context, do func()) {
 	defer f.mu.Unlock()
 	if ctx.Err() == nil {
 		do()
-		f.wakeLocked()
 	}
 }
 
@@ -89,6 +89,7 @@ func (f *feed) locked(ctx context.Context, do func()) {
 func (f *feed) check() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.paces.forgetEmpty(clock.Now())
 	f.unheard++
 	if f.serving {
 		f.unserved++
@@ -124,23 +125,30 @@ func (f *feed) listen(ctx context.Context) {
 					f.markDue(table)
 				}
 			}
+			f.wakeLocked()
 		})
 	}
 }
 
 // serve brings the marked audiences up to date.
 func (f *feed) serve(ctx context.Context, wake <-chan struct{}) {
+	var gathered <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-wake:
+		case <-gathered:
 		}
-		p := pass{feed: f}
+		p := pass{feed: f, sent: map[string]int{}}
 		p.run(ctx)
 		f.crowd.senders.wake(p.readers...) // only now, so that an upload to several tables reaches a device in one packet
+		gathered = nil
+		if p.gathering > 0 {
+			gathered = time.After(p.gathering)
+		}
 		if len(p.readers) > 0 {
-			loops.Sleep(ctx, min(max(pausePerReader*time.Duration(len(p.readers)/cores.All), leastPause), longestPause))
+			loops.Sleep(ctx, passPause)
 		}
 		if p.failed {
 			loops.Sleep(ctx, failurePause)
@@ -151,18 +159,26 @@ func (f *feed) serve(ctx context.Context, wake <-chan struct{}) {
 // A pass plans once for each audience that is due. The feed's mutex guards it.
 type pass struct {
 	*feed
-	index   uint64 // the feed's, when the pass began
-	readers []*liveReply
-	failed  bool
+	index     uint64 // the feed's, when the pass began
+	readers   []*liveReply
+	sent      map[string]int // by region: the readers of its changes
+	gathering time.Duration  // until the first of the regions that it has left out has its turn
+	failed    bool
 }
 
 func (p *pass) run(ctx context.Context) {
 	due := map[dialect][]*audience{}
 	p.locked(ctx, func() {
+		now := clock.Now()
 		for a := range p.due {
+			if wait := p.paces.wait(a.table.Region, now); wait > 0 {
+				p.gathering = min(wait, cmp.Or(p.gathering, wait))
+				continue
+			}
 			due[a.at.dialect] = append(due[a.at.dialect], a)
+			delete(p.due, a)
 		}
-		p.index, p.serving, p.due = p.applied, true, map[*audience]bool{}
+		p.index, p.serving = p.applied, true
 	})
 	var calls errgroup.Group
 	calls.SetLimit(callsAtOnce)
@@ -175,6 +191,9 @@ func (p *pass) run(ctx context.Context) {
 	p.locked(ctx, func() {
 		if !p.failed {
 			p.serving, p.unserved = false, 0
+		}
+		for region, readers := range p.sent {
+			p.paces.sent(region, clock.Now(), readers, p.cluster.Busy(p.transport.Self()))
 		}
 	})
 }
@@ -197,10 +216,15 @@ func (p *pass) update(ctx context.Context, some []*audience) {
 			switch {
 			case len(a.members) == 0:
 			case err == errTooMuchToShare || err == nil && updates[i] == nil:
+				p.sent[a.table.Region] += len(a.members)
 				p.dismiss(a)
 			case err != nil:
 				p.due[a], p.failed = true, true
+				p.wakeLocked()
 			default:
+				if len(updates[i].payload) > 0 {
+					p.sent[a.table.Region] += len(a.members)
+				}
 				p.readers = p.advance(a, updates[i], p.readers)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
-	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/server/rulebook"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -54,24 +53,16 @@ func (r roster) servesFor(now roster) bool {
 	return 2*known > len(addresses)
 }
 
-// hello lists the nodes, with those that hold the device's home region first, and their usual leader and its successor first of all.
-// The device may use the list weeks from now, so it names the usual leader and not a temporary one.
-// If the operator has published addresses, it lists those alone.
+// hello lists the nodes, with those that hold the device's home region first. If the operator has published addresses, it lists those alone.
 func (s *session) hello() *pb.Hello {
 	view := s.cluster.View()
 	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: s.cluster.Now().Unix(), Capability: wire.Capability}
-	if region := s.request.Home; len(view.Published) == 0 && (region != "" || len(s.request.Tables) > 0) {
-		if region == "" {
-			region = s.request.Tables[0].Region
-		}
-		home := s.router.ShardOf(region)
-		usual, successor := s.cluster.PreferredLeaders(home)
-		for _, id := range append([]peer.NodeID{usual, successor}, view.Holders(home)...) {
-			if node, ok := view.Node(id); ok && !node.TieBreaker && !slices.Contains(hello.Addresses, node.Address) {
-				hello.Addresses = append(hello.Addresses, node.Address)
-			}
-		}
+	if len(view.Published) == 0 {
+		hello.Addresses = addressesOf(s.homeNodes(view, s.seat))
 		hello.Home = uint32(len(hello.Addresses))
+		if s.request.Live && s.referable {
+			hello.Standbys = s.standbys(s.seat)
+		}
 	}
 	for _, address := range view.Addresses() {
 		if !slices.Contains(hello.Addresses[:hello.Home], address) {

@@ -34,19 +34,20 @@ type liveReply struct {
 	period        time.Duration // of its heartbeats
 	heartbeat     *time.Timer
 	heartbeatAt   time.Time   // when that is due; writing guards it
-	retrying      *time.Timer // for the refused tables; likewise
 	unserved      tableSet    // the tables that were refused when last asked for; likewise
 	counted       outcome     // among the recent results; likewise
 	renewing      atomic.Bool // it is about to end, for a new roster
+	referred      atomic.Bool // it has been told of a better node
 	woken         bool        // it is in the senders' queue, whose mutex guards this
 
 	// writing is held to use the connection or the session. Whoever gets it checks ctx first.
 	writing longlock.Mutex
 
-	mu      sync.Mutex
-	queue   outgoing
-	behind  []lag // a round is on its way for them
-	refused []lag
+	mu       sync.Mutex
+	queue    outgoing
+	behind   []lag // a round is on its way for them
+	refused  []lag
+	retrying *time.Timer // for those
 }
 
 // goLive takes the connection from its handler, which must return unless this fails. The tables have had their first round.
@@ -55,7 +56,7 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 	for _, n := range wanted {
 		l.subscriptions[n] = l.newSubscription(n)
 	}
-	if err := s.ticket.GoLiveKeeping(l.keptBytes()); err != nil {
+	if err := s.takeRoom(l.keptBytes()); err != nil {
 		return err
 	}
 	crowded := s.ticket.CrowdsDevice()

@@ -7,10 +7,19 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/admission"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // deliveryBytes is what a queued update takes besides its payload.
 const deliveryBytes = 128
+
+const (
+	// heartbeatGrid lets a node wake once for many heartbeats. It is small beside the lateness that a device allows.
+	heartbeatGrid = 25 * time.Millisecond
+	// An update to wideAudience replies leaves their heartbeats where they were. Put off, all would come at one instant from then on,
+	// and so would the devices when their node falls silent.
+	wideAudience = 64
+)
 
 // A delivery is an update for one of a reply's tables.
 type delivery struct {
@@ -21,6 +30,8 @@ type delivery struct {
 // outgoing is a live reply's next round.
 type outgoing struct {
 	due        bool // it is sent even if it has no update
+	putsOff    bool // the next heartbeat
+	referral   *pb.Referral
 	deliveries []delivery
 	bytes      int
 	memory     *admission.Reservation // nil without deliveries
@@ -33,7 +44,7 @@ func (o outgoing) release() {
 }
 
 // enqueue reports whether there is room for an update. The caller must then wake the reply.
-func (l *liveReply) enqueue(d delivery) bool {
+func (l *liveReply) enqueue(d delivery, wide bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q, bytes := &l.queue, len(d.payload)+len(d.next.encoded)+deliveryBytes
@@ -44,6 +55,7 @@ func (l *liveReply) enqueue(d delivery) bool {
 		return false
 	}
 	q.due, q.deliveries, q.bytes = true, append(q.deliveries, d), q.bytes+bytes
+	q.putsOff = q.putsOff || !wide
 	return true
 }
 
@@ -57,15 +69,15 @@ func (l *liveReply) takeQueue() (q outgoing) {
 // beat sends an empty round, which is a live reply's heartbeat. The device looks at its token after each.
 func (l *liveReply) beat() {
 	l.mu.Lock()
-	l.queue.due = true
+	l.queue.due, l.queue.putsOff = true, true
 	l.mu.Unlock()
 	l.crowd.senders.wake(l)
 }
 
-// nextHeartbeat returns the time until then, which is a little under the period. It ends on a grid, so that the node wakes once for many replies.
+// nextHeartbeat returns the time until then, which is the period rounded up to the grid.
 func (l *liveReply) nextHeartbeat() time.Duration {
-	now, grid := clock.Now(), l.period/32
-	wait := l.period - grid - time.Duration(now.UnixNano())%grid
+	now := clock.Now()
+	wait := l.period + heartbeatGrid - time.Duration(now.Add(l.period).UnixNano())%heartbeatGrid
 	l.heartbeatAt = now.Add(wait)
 	return wait
 }
@@ -78,7 +90,12 @@ func (l *liveReply) write(q outgoing, scratch []byte) error {
 	for _, d := range q.deliveries {
 		scratch = d.appendTo(scratch, d.number)
 	}
-	l.heartbeat.Reset(l.nextHeartbeat())
+	if q.referral != nil {
+		scratch, _ = wire.AppendFrame(scratch, wire.Referral, q.referral) // only bad text fails
+	}
+	if q.putsOff {
+		l.heartbeat.Reset(l.nextHeartbeat())
+	}
 	return contentEncoding{l.dialect.plain}.encode(append(scratch, byte(wire.End), 0), func(p []byte) error {
 		l.attempt.BytesOut += int64(len(p))
 		_, err := l.out.Write(p)

@@ -22,8 +22,8 @@ const (
 
 // A lag is a table that is in no audience, and where it will stand once the reply has sent what is queued.
 type lag struct {
-	number uint32
-	at     standpoint
+	*subscription
+	at standpoint
 }
 
 // keptBytes is what a live reply keeps of its request, if it shares nothing.
@@ -124,9 +124,9 @@ func (l *liveReply) endRound(numbers []int) {
 		s, request := l.subscriptions[n], l.request.Tables[n]
 		switch at := l.dialect.at(request); {
 		case l.tablesRefused[n] || len(request.Summaries) > 0: // with those, the device has been told to ask again
-			refused = append(refused, lag{s.number, at})
+			refused = append(refused, lag{s, at})
 		case l.tablesShort[n]:
-			short = append(short, lag{s.number, at})
+			short = append(short, lag{s, at})
 		default:
 			s.feed.subscribe(s, record.Table{Region: request.Region, Type: request.Type}, at)
 		}
@@ -150,15 +150,31 @@ func (l *liveReply) retryLater(refused []lag) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.refused = append(l.refused, refused...)
-	l.retrying = time.AfterFunc(wait, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.fallBehindLocked(l.refused)
-		l.refused = nil
-	})
+	l.retrying = time.AfterFunc(wait, l.retry)
+}
+
+// retry starts a round for the refused tables, but lets those whose shards are down wait without a word to the device.
+func (l *liveReply) retry() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var due, waiting []lag
+	for _, g := range l.refused {
+		if l.shardIsDown(g.feed.shard) {
+			waiting = append(waiting, g)
+		} else {
+			due = append(due, g)
+		}
+	}
+	l.fallBehindLocked(due)
+	l.refused = waiting
+	if len(waiting) > 0 && l.ctx.Err() == nil {
+		l.retrying.Reset(liveRetry)
+	}
 }
 
 func (l *liveReply) stopRetrying() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.retrying != nil {
 		l.retrying.Stop()
 	}

@@ -20,7 +20,7 @@ import (
 
 const (
 	heartbeatPeriod = time.Second
-	idleHeartbeat   = 16 * time.Second
+	idleHeartbeat   = 15 * time.Second
 	maxWrite        = 64 << 10
 )
 

@@ -38,8 +38,10 @@ type session struct {
 	received   atomic.Bool                           // the request has been read to its end
 	roundBytes atomic.Uint64                         // of the tables that this round has planned
 	buffers    atomic.Pointer[admission.Reservation] // for the reply's buffers, until they have been flushed
-	postponed  atomic.Bool                           // a table of this round was refused for want of room
+	postponed  atomic.Bool                           // a table of this round was refused for want of room or of a quorum
 	told       roster                                // by its hello
+	seat       seat
+	referable  bool // the device follows referrals
 
 	// The numbers of the tables that this round has refused, and of those that it may leave short of their heads.
 	tablesRefused, tablesShort tableSet
@@ -101,6 +103,9 @@ func (s *session) lane(id replica.ShardID) *lane {
 		}
 	}
 	l := &lane{session: s, shard: id}
+	if s.request.Live && s.shardIsDown(id) {
+		l.err = errShardDown // or the wait for it would hold up the reply's other tables
+	}
 	s.lanes = append(s.lanes, l)
 	return l
 }

@@ -220,7 +220,7 @@ func (s *session) releaseBuffers() {
 }
 
 func (s *session) refuseTable(n int, err error) error {
-	end := &pb.TableEnd{Table: uint32(n), Error: wire.RefusalFor(err).Proto()}
+	end := &pb.TableEnd{Table: uint32(n), Error: wire.RefusalFor(err).Proto(), Follows: errors.Is(err, errShardDown)}
 	if secret := s.cluster.EscrowSecret(); end.Error.Code == wire.CodeForbidden && secret != nil {
 		end.Error.EscrowKey, err = wire.EscrowKey(secret)
 		if err != nil {
@@ -236,11 +236,11 @@ func (s *session) noteRefusal(end *pb.TableEnd) {
 	s.tablesRefused.add(int(end.Table))
 	s.refusals.Add("table "+table.Region+"/"+table.Type, wire.ErrorOf(end.Error))
 	s.tableRefusal.Store(new(end.Error.GetCode()))
-	if end.Error.GetCode() != wire.CodeOverloaded {
-		return
+	overloaded := end.Error.GetCode() == wire.CodeOverloaded
+	if overloaded || end.Follows {
+		s.postponed.Store(true)
 	}
-	s.postponed.Store(true)
-	if s.budgets.Crowded() {
+	if overloaded && s.budgets.Crowded() {
 		s.reply.closeConnection()
 	}
 }

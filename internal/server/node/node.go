@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,6 +108,8 @@ type Node struct {
 	audit        *admin.Audit
 	loops        []func(context.Context) error
 	closers      []func() error
+	// handOverTablets moves the live replies to other nodes.
+	handOverTablets func(context.Context)
 	// prepared is the epoch whose genesis this process has been handed, until it opens that cluster's log. A genesis that is
 	// only found on disk proves less, since the disk may be an old copy.
 	prepared *atomic.Uint64
@@ -241,12 +244,15 @@ func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error
 
 func (n *Node) handOver(ctx context.Context, front *front) {
 	n.Logger.Info("handing over leadership")
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	brief, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
-	if err := n.Cluster.HandOver(ctx); err != nil {
+	if err := n.Cluster.HandOver(brief); err != nil {
 		n.Logger.Warn("could not hand over every shard", "error", err)
 	}
-	front.finish(requestGrace)
+	var finished sync.WaitGroup
+	finished.Go(func() { front.finish(requestGrace) })
+	n.handOverTablets(ctx)
+	finished.Wait()
 	n.Logger.Info("stopping")
 }
 

@@ -67,6 +67,7 @@ func (s *services) start(n *Node) error {
 	record.Mount(n.Operator, n.Cluster)
 	syncs := gateway.New(router, n.Cluster, n.Host, n.Transport, n.Budgets, record, n.syncMetrics)
 	n.Go(untilStopped(syncs.Run))
+	n.handOverTablets = syncs.HandOver
 	n.Public.Handle("POST "+wire.SyncPath, syncs)
 	n.Public.HandleFunc("POST "+wire.FirstSyncPath, gateway.RefuseFirstVersion)
 	n.Public.HandleFunc("GET "+wire.SyncPath, gateway.AnswerPing)
