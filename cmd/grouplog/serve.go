@@ -18,10 +18,11 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/node"
+	"github.com/grouplog/grouplog/internal/server/sockets"
 )
 
 func serveCommand() *cobra.Command {
-	config := node.Config{OwnsProcess: true}
+	config := node.Config{OwnsProcess: true, WorkerArgs: []string{socketWorker}}
 	var memory, logFormat, logLevel string
 	var via map[string]string
 	var exitWithStdin bool
@@ -88,6 +89,15 @@ It never forms a cluster. SIGTERM makes it hand over leadership and stop.`,
 	cmd.MarkFlagsOneRequired("identity")
 	cmd.MarkFlagsRequiredTogether("identity", "data")
 	return cmd
+}
+
+const socketWorker = "socket-worker"
+
+func socketWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: socketWorker, Short: "Hold connections for the node that has started this process", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return sockets.Serve() },
+	}
 }
 
 func setLogger(format, level string) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/sockets"
 )
 
 // Limits replaces the defaults, for tests that need a node to overload easily. A zero field keeps its default.
@@ -17,6 +18,8 @@ type Limits struct {
 	ShortQueue, LongQueue time.Duration
 	// MaxBuffers is the memory of all requests, in bytes.
 	MaxBuffers int64
+	// OwnConnections is the number above which new live replies' connections move to workers.
+	OwnConnections int64
 }
 
 // Control is one node's limits.
@@ -37,12 +40,14 @@ type Control struct {
 	// SpareCPU and CatchingUp, if set before the node serves, say whether it has time for more work, and whether it is replaying
 	// what it missed while it was down. They must not block.
 	SpareCPU, CatchingUp func() bool
+	// Workers, likewise, hold the connections of live replies. Those do not count in Connections.
+	Workers *sockets.Pool
 
 	slots                          int
 	shortQueue, longQueue          time.Duration
 	cores                          int
 	maxBuffers, maxBodies, maxLive int64
-	maxStalled                     int64
+	maxStalled, ownConnections     int64
 
 	mu          sync.Mutex
 	buffers     int64  // of all requests, in bytes
@@ -78,33 +83,35 @@ func NewWithLimits(memory int64, limits Limits) *Control {
 
 func newControl(memory int64, cores int, limits Limits) *Control {
 	maxBuffers := cmp.Or(limits.MaxBuffers, memory/2)
+	connections := connectionBudget()
 	no := func() bool { return false }
 	return &Control{
-		SpareCPU:     no,
-		CatchingUp:   no,
-		Lobby:        &Lobby{size: max(memory/4, 32<<20)},
-		LogReads:     newBudget(max(memory/(64<<20), 2)),
-		bulk:         newShare(maxBuffers / 2),
-		rounds:       newShare(memory / 8),
-		shared:       map[sharedKey]sharedBytes{},
-		roundQueues:  map[string]*list.List{},
-		slots:        cmp.Or(limits.SlotsPerCore, slotsPerCore) * cores,
-		shortQueue:   cmp.Or(limits.ShortQueue, shortQueue),
-		longQueue:    cmp.Or(limits.LongQueue, longQueue),
-		Connections:  connectionBudget(),
-		LargeCommits: newBudget(8 * int64(cores)),
-		LiveTurns:    newBudget(64 * int64(cores)),
-		Handshakes:   newBudget(4 * int64(cores)),
-		cores:        cores,
-		maxBuffers:   maxBuffers,
-		maxBodies:    memory / 4,
-		maxStalled:   memory / 16,
-		maxLive:      memory / 2 / liveBytes,
-		devices:      map[string]*device{},
-		bulkheads:    map[uint64]*bulkhead{},
-		watched:      map[*Ticket]struct{}{},
-		retries:      retries{leastRate: float64(30 * cores)},
-		bulkRetries:  retries{leastRate: float64(10 * cores)},
+		SpareCPU:       no,
+		CatchingUp:     no,
+		Lobby:          &Lobby{size: max(memory/4, 32<<20)},
+		LogReads:       newBudget(max(memory/(64<<20), 2)),
+		bulk:           newShare(maxBuffers / 2),
+		rounds:         newShare(memory / 8),
+		shared:         map[sharedKey]sharedBytes{},
+		roundQueues:    map[string]*list.List{},
+		slots:          cmp.Or(limits.SlotsPerCore, slotsPerCore) * cores,
+		shortQueue:     cmp.Or(limits.ShortQueue, shortQueue),
+		longQueue:      cmp.Or(limits.LongQueue, longQueue),
+		Connections:    connections,
+		LargeCommits:   newBudget(8 * int64(cores)),
+		LiveTurns:      newBudget(64 * int64(cores)),
+		Handshakes:     newBudget(4 * int64(cores)),
+		cores:          cores,
+		maxBuffers:     maxBuffers,
+		maxBodies:      memory / 4,
+		maxStalled:     memory / 16,
+		ownConnections: cmp.Or(limits.OwnConnections, connections.size/4),
+		maxLive:        memory / 2 / liveBytes,
+		devices:        map[string]*device{},
+		bulkheads:      map[uint64]*bulkhead{},
+		watched:        map[*Ticket]struct{}{},
+		retries:        retries{leastRate: float64(30 * cores)},
+		bulkRetries:    retries{leastRate: float64(10 * cores)},
 	}
 }
 

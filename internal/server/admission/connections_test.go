@@ -6,7 +6,7 @@ import (
 )
 
 func TestLiveRepliesOfANodeWithTheDefaultMemoryLeaveRoomForOtherRequests(t *testing.T) {
-	for files, want := range map[int64]int64{20_000: 10_500, 100_000: 57_344} {
+	for files, want := range map[int64]int64{20_000: 12_000, 100_000: 57_344} {
 		c := New(3584 << 20)
 		c.Connections = connectionsFor(files)
 		var held int64

@@ -229,7 +229,7 @@ func (t *Ticket) keepLocked(bytes int64) error {
 }
 
 // maxLiveReplies leaves connections for other requests.
-func (c *Control) maxLiveReplies() int64 { return c.Connections.size * 3 / 4 }
+func (c *Control) maxLiveReplies() int64 { return c.Connections.size*3/4 + c.Workers.Room() }
 
 // LiveFill returns how much of the room for live replies is taken, from 0 to 1.
 func (c *Control) LiveFill() float64 {

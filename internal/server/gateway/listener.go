@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/grouplog/grouplog/internal/server/admission"
+	"github.com/grouplog/grouplog/internal/server/sockets"
 )
 
 // Gather returns a listener whose connections can join TLS records into one system call. crypto/tls makes one for each record,
@@ -35,7 +36,7 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 		release()
 		return nil, err
 	}
-	s := &socket{Conn: conn, budgets: l.budgets, release: release}
+	s := &socket{Conn: &sockets.Conn{Accepted: conn}, budgets: l.budgets, release: release}
 	s.visitor = l.budgets.Lobby.Visitor(s.hangUp)
 	s.visitor.Enter()
 	return s, nil

@@ -71,6 +71,7 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 		return err
 	}
 	l.out = out
+	s.budgets.SpareFile(l.socket.Conn, l.socket.release)
 	s.metrics.syncs.WithLabelValues(s.answeredAs()).Inc() // it may not end for hours
 	l.writing.Lock()
 	_, l.period = heartbeats(s.http)

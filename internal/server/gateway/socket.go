@@ -14,6 +14,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/server/admission"
+	"github.com/grouplog/grouplog/internal/server/sockets"
 )
 
 // probePeriod is how often a blocked write tries again. The kernel would wake it only when much of its buffer is free,
@@ -25,7 +26,7 @@ const heartbeatBytes = 128
 
 // socket is the connection beneath a device's TLS. It is an admission.Link.
 type socket struct {
-	net.Conn
+	*sockets.Conn
 	budgets  *admission.Control
 	visitor  *admission.Visitor
 	release  func()       // gives its place to another connection
@@ -57,10 +58,8 @@ func (s *socket) Progress() (bytes int64, waiting bool) {
 
 // Abort resets the connection, which also frees what the kernel holds for it.
 func (s *socket) Abort() {
-	if tcp, ok := s.Conn.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // it fails only once closed
-	}
-	s.hangUp()
+	s.Conn.Abort()
+	s.broke()
 }
 
 // hangUp closes the connection, but lets the kernel deliver what it has: a connection is idle as soon as its reply's end is in there.
@@ -201,11 +200,11 @@ func (s *socket) gather(write func() error) error {
 func (s *socket) offer(write func() error) (rest []byte, _ error) {
 	err := s.collect(write, func(p []byte) error {
 		taken := 0
-		if raw := s.raw(); raw != nil && !s.silenced.Load() {
-			_ = raw.Control(func(fd uintptr) { taken, _ = syscall.Write(int(fd), p) }) // send will meet any error again
+		if !s.silenced.Load() {
+			taken = s.Offer(p)
 		}
 		if taken < len(p) {
-			rest = slices.Clone(p[max(taken, 0):])
+			rest = slices.Clone(p[taken:])
 		}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/server/admission"
+	"github.com/grouplog/grouplog/internal/server/sockets"
 )
 
 func TestSmallRoundsThatNobodyReadsHaveABudget(t *testing.T) {
@@ -23,7 +24,7 @@ func TestSmallRoundsThatNobodyReadsHaveABudget(t *testing.T) {
 			}
 			conn, _ := net.Pipe()
 			defer conn.Close()
-			l := &liveReply{session: &session{ticket: ticket}, socket: &socket{Conn: conn}}
+			l := &liveReply{session: &session{ticket: ticket}, socket: &socket{Conn: &sockets.Conn{Accepted: conn}}}
 			waiting.Add(1)
 			go func() {
 				defer waiting.Add(-1)

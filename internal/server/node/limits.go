@@ -8,10 +8,11 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/shirou/gopsutil/v4/mem"
+
+	"github.com/grouplog/grouplog/internal/server/admission"
 )
 
 // The bounds of a node's memory budget.
@@ -66,15 +67,11 @@ func fitMemory(asked, container, machine int64) (int64, error) {
 
 const minOpenFiles = 1024
 
-// storeFiles returns how many files the store may keep open. Connections get up to half of a low limit, and the last quarter is
-// for the Raft log and the peers.
+// storeFiles returns how many files the store may keep open.
 func storeFiles() (int, error) {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, err
+	limit := admission.OpenFiles()
+	if limit < minOpenFiles {
+		return 0, fmt.Errorf("this process's limit of open files is %d, and a node needs %d, or 20,000 for a storm: raise it with `ulimit -n` or LimitNOFILE", limit, minOpenFiles)
 	}
-	if limit.Cur < minOpenFiles {
-		return 0, fmt.Errorf("this process's limit of open files is %d, and a node needs %d, or 20,000 for a storm: raise it with `ulimit -n` or LimitNOFILE", limit.Cur, minOpenFiles)
-	}
-	return int(min(limit.Cur/4, 4000)), nil
+	return int(admission.StoreFiles(limit)), nil
 }

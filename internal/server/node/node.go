@@ -29,6 +29,7 @@ import (
 	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/gateway"
 	"github.com/grouplog/grouplog/internal/server/origins"
+	"github.com/grouplog/grouplog/internal/server/sockets"
 )
 
 const (
@@ -77,6 +78,8 @@ type Config struct {
 	Admission admission.Limits
 	// OwnsProcess lets the node choose how many cores and how much memory the whole process uses.
 	OwnsProcess bool
+	// WorkerArgs, if set, make this program a socket worker. Without those, the limit on open files bounds the live replies.
+	WorkerArgs []string
 	// Stuck, if set, is called when stopping takes too long, as it does on a hung disk.
 	Stuck func(after time.Duration)
 	// IgnoredEpoch is for cluster.Config.
@@ -195,6 +198,10 @@ func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error
 	if n.OwnsProcess {
 		group.Go(func() error { n.governMemory(life); return nil })
 	}
+	if n.WorkerArgs != nil {
+		n.Budgets.Workers = sockets.NewPool(sockets.Config{Args: n.WorkerArgs, OpenFiles: int(admission.OpenFiles()), Logger: n.Logger, Metrics: n.Metrics})
+		n.OnClose(n.Budgets.Workers.Close)
+	}
 	front, err := n.openFront(group)
 	if err != nil {
 		return err
@@ -276,7 +283,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		return err
 	}
 	n.Cluster.Scrubbed, n.Cluster.ScrubSince = services.store.Scrubbed, services.store.ScrubSince
-	n.Cluster.Syncs = n.syncMetrics.RecentSyncs
+	n.Cluster.Syncs, n.Cluster.LiveRoom = n.syncMetrics.RecentSyncs, n.Budgets.LiveRoom
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
 		Self: n.Cluster.Self().ID, TLS: n.keyring.MemberTLS(n.Cluster.End), Listener: peers, Verify: n.Cluster.VerifyPeer, Overloaded: n.Cluster.Swamped,
