@@ -38,11 +38,12 @@ func (s *Shard) loadState() error {
 		s.saved = saved{format, r.Uvarint(), readCounters(&r), r.Uvarint()}
 		return r.Err()
 	})
-	s.format, s.applied, s.counters, s.hasPending = s.saved.format, s.saved.applied, s.saved.counters, true
+	s.format, s.applied, s.counters, s.pending = s.saved.format, s.saved.applied, s.saved.counters, newPending()
 	s.durable.Store(s.applied)
 	s.changes.restart(s.applied)
 	s.noMoves.Store(false)
 	s.noLocks.Store(false)
+	s.noPurges.Store(false)
 	s.noTrimOverdue.Store(false)
 	s.forgetUnsavedLocked()
 	return err

@@ -48,3 +48,12 @@ func (s *Shard) RefillFilter(meanwhile func()) error {
 	s.endFilter(f, err == nil)
 	return err
 }
+
+// PendingVisits returns how often a group has been visited for its pending row.
+func (s *Store) PendingVisits() int64 { return s.pendingVisits.Load() }
+
+// NoteServed is as if a snapshot of a table's first group had been sent.
+func (s *Shard) NoteServed(name record.Table, version record.Version) {
+	t, _, _ := s.Table(name)
+	s.noteServed(GroupKey{name, 1}, t.Group(1).Snapshot(version))
+}

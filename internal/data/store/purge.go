@@ -29,10 +29,14 @@ func (s *Shard) purgeOrders() (horizons []record.Position, err error) {
 }
 
 func (s *Shard) purge(ctx context.Context) error {
+	if s.noPurges.Load() {
+		return nil
+	}
 	s.mu.RLock()
 	incarnation := s.incarnation
-	s.mu.RUnlock()
 	orders, err := s.purgeOrders()
+	s.noPurges.Store(len(orders) == 0 && err == nil)
+	s.mu.RUnlock()
 	orders = slices.DeleteFunc(orders, func(horizon record.Position) bool { return uint64(horizon) > s.trimmedTo.Load() })
 	if err != nil || len(orders) == 0 {
 		return err

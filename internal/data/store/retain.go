@@ -53,9 +53,9 @@ func (s *Shard) noteServed(group GroupKey, snapshot *Snapshot) {
 	served.times[snapshot.key(group)] = now
 }
 
-// stillWanted reports whether tablets may be resuming a replaced snapshot.
+// wantedUntil returns until when tablets may be resuming a replaced snapshot, unless it is sent again.
 // What was sent before the store was opened is unknown, so one that may have been counts as sent then.
-func (s *Store) stillWanted(group GroupKey, snapshot *Snapshot, fromEarlierRelease bool, now time.Time) bool {
+func (s *Store) wantedUntil(group GroupKey, snapshot *Snapshot, fromEarlierRelease bool) (unixMilli int64) {
 	s.served.mu.Lock()
 	served, replaced := time.UnixMilli(s.served.times[snapshot.key(group)]), time.UnixMilli(snapshot.replaced)
 	s.served.mu.Unlock()
@@ -67,20 +67,23 @@ func (s *Store) stillWanted(group GroupKey, snapshot *Snapshot, fromEarlierRelea
 	if period := s.limits.Load().ErasePeriod; period > 0 {
 		longest = min(longest, period/2) // it holds overwritten values
 	}
-	return now.Sub(served) < snapshot.key(group).keep() && now.Sub(replaced) < longest
+	return min(served.Add(snapshot.key(group).keep()).UnixMilli(), replaced.Add(longest).UnixMilli())
 }
 
 // settle stores a group's new local state, less the snapshots and the log that nobody needs any more.
-// It returns the bytes of the replaced snapshots that stay, which is at most room. The group must be locked.
-func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (retained uint64, err error) {
+// The replaced snapshots that stay take at most room. It returns nil unless the group still has work pending. The group must be locked.
+func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (*retention, error) {
 	t, _, err := s.Table(at.Table)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	now, superseded := clock.Now(), g.Closed() && t.superseded(g)
 	all := next.snapshots
 	next.snapshots = nil
-	pending := g.Closed() && !superseded
+	pending, kept := g.Closed() && !superseded, &retention{limit: never}
+	if pending {
+		kept.limit = expiry{} // its children have yet to be compacted
+	}
 	logBytes, logLimit := s.Counters().LogBytes, s.store.limits.Load().ShardLogBytes
 	for i, snapshot := range slices.Backward(all) {
 		if i < len(all)-1 || superseded {
@@ -88,16 +91,22 @@ func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (ret
 				marked := *snapshot
 				snapshot, marked.replaced = &marked, now.UnixMilli()
 			}
-			holdsTooMuchLog := snapshot.Version < next.trimmed && logBytes-min(snapshot.shardLogBytes, logBytes) > logLimit
-			if holdsTooMuchLog || room == 0 || snapshot.Size > room-retained || !s.store.stillWanted(at, snapshot, !snapshot.Coded && s.Upgraded(), now) {
+			limit := expiry{s.store.wantedUntil(at, snapshot, !snapshot.Coded && s.Upgraded()), never.logBytes}
+			if snapshot.Version < next.trimmed { // it alone keeps some log
+				limit.logBytes = snapshot.shardLogBytes + min(logLimit, never.logBytes-snapshot.shardLogBytes)
+			}
+			if room == 0 || snapshot.Size > room-kept.bytes || limit.passed(now, logBytes) {
 				s.store.freedBytes.Add(int64(snapshot.Size))
 				continue
 			}
-			retained, pending = retained+snapshot.Size, true
+			kept.bytes, kept.limit, pending = kept.bytes+snapshot.Size, kept.limit.earliest(limit), true
 		}
 		next.snapshots = append(next.snapshots, snapshot)
 	}
 	slices.Reverse(next.snapshots)
+	if !pending {
+		kept = nil
+	}
 
 	// A snapshot that stays keeps the log after it, or a tablet that resumes it could not finish.
 	sweep := next.trimmed
@@ -109,11 +118,11 @@ func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (ret
 	next.swept = max(next.swept, sweep)
 
 	if pending && next.trimmed == g.trimmed && next.swept == g.swept && slices.Equal(next.snapshots, g.snapshots) {
-		return retained, nil // its pending row is stored already
+		return kept, nil // its pending row is stored already
 	}
 	var rows writes
 	if err := s.setLocalState(&rows, at, &next); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if next.swept > g.swept {
 		defer s.uncacheSwept(t, at.Group, next.swept)
@@ -121,7 +130,7 @@ func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (ret
 	if next.swept > g.swept || len(next.snapshots) < len(all) && len(t.models) > 1 || superseded {
 		defer s.noteUnswept(at.Table)
 	}
-	return retained, s.commitSettled(at, g, rows, pending)
+	return kept, s.commitSettled(at, g, rows, pending)
 }
 
 // commitSettled stores rows, and whether the group has work pending. A group's lock does not keep an entry from closing it,

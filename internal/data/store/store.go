@@ -84,6 +84,7 @@ type Store struct {
 	shards map[uint16]*Shard
 
 	entries        atomic.Int64 // applied since the start
+	pendingVisits  atomic.Int64 // likewise counted
 	shardCount     atomic.Int64
 	freedBytes     atomic.Int64 // deleted since space was last reclaimed
 	uncountedWaste atomic.Bool  // a shard has been replaced, or a collection has left dead segments
