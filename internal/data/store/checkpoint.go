@@ -91,9 +91,10 @@ func (s *Shard) checkpointLocked() error {
 	}
 	state := saved{s.format, s.applied, s.counters, s.saved.ahead}
 	s.setState(&rows, state)
-	if err := s.store.write(rows); err != nil {
+	if err := s.store.write(rows, s.filterRowsLocked(state)); err != nil {
 		return err
 	}
+	s.filterSavedLocked()
 	for resident, table := range tables {
 		resident.current, resident.unsaved = table, nil
 	}

@@ -118,7 +118,7 @@ func (s *Store) Erase(ctx context.Context) error {
 	if err := s.collect(ctx, 0); err != nil {
 		return err
 	}
-	for _, kind := range allKinds {
+	for _, kind := range storedKinds {
 		// A compaction leaves alone the files that nothing above them overlaps. These deletions overlap all of one kind.
 		low, high := []byte{kind}, []byte{kind, 0xff, 0xff, 0xff}
 		if err := errors.Join(s.db.Delete(low, pebble.NoSync), s.db.Delete(high, pebble.NoSync)); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -45,8 +46,7 @@ func (s *Shard) RefillFilter(meanwhile func()) error {
 		err = s.fillFilter(context.Background(), f, func() {})
 	}
 	meanwhile()
-	s.endFilter(f, err == nil)
-	return err
+	return errors.Join(err, s.endFilter(f, err == nil))
 }
 
 // PendingVisits returns how often a group has been visited for its pending row.
@@ -56,4 +56,31 @@ func (s *Store) PendingVisits() int64 { return s.pendingVisits.Load() }
 func (s *Shard) NoteServed(name record.Table, version record.Version) {
 	t, _, _ := s.Table(name)
 	s.noteServed(GroupKey{name, 1}, t.Group(1).Snapshot(version))
+}
+
+// ForgetFilter leaves the stored filter as a release that knows of none would.
+func (s *Shard) ForgetFilter() { s.filter.Store(nil) }
+
+// StoredFilterHashes counts the bytes of hashes that lie beside the stored filter's words.
+func (s *Shard) StoredFilterHashes() (size int, _ error) {
+	err := scan(s.store.db, s.key(kindFilterKeys).number(0), s.key(kindFilterKeys).end(), func(_, value []byte) error {
+		size += len(value)
+		return nil
+	})
+	return size, err
+}
+
+// RewriteFilter stores the filter's words again, and calls meanwhile between some of them.
+func (s *Shard) RewriteFilter(meanwhile func()) error {
+	s.filter.Load().hashes = len(s.filter.Load().words)
+	return s.storeFilter(context.Background(), meanwhile)
+}
+
+// LoadFilter reads the stored filter, as a start does.
+func (s *Shard) LoadFilter() error { return s.loadFilter(s.filterRoom(nil)) }
+
+// FillFiltersFlushing fills and stores the filters, and flushes the database at each step, as it may do by itself.
+func (s *Store) FillFiltersFlushing() (err error) {
+	failure := s.fillFilters(context.Background(), func() { err = errors.Join(err, s.db.Flush()) })
+	return errors.Join(failure, err)
 }

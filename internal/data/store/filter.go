@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
@@ -14,6 +17,7 @@ import (
 // that was never imported. The database would search each of its levels to say so. A Bloom filter of each shard's keys says it with
 // one read of memory. Followers keep one too, since a leader's loss comes without warning.
 
+// Only entries add rows of these kinds.
 var filteredKinds = [...]byte{kindPlace, kindOther, kindReceipt}
 
 func isFiltered(kind byte) bool { return slices.Contains(filteredKinds[:], kind) }
@@ -26,6 +30,22 @@ type keyFilter struct {
 	deleted []atomic.Uint64
 	planned int64        // keys
 	keys    atomic.Int64 // about as many as it has
+	found   int64        // in the database, when it was filled
+	storedFilter
+}
+
+func newKeyFilter(planned, size int64) *keyFilter {
+	all := make([]atomic.Uint64, size)
+	slots := len(all) / (wordsPerDeleted + 1)
+	return &keyFilter{planned: planned, deleted: all[:slots], words: all[slots:]}
+}
+
+// size counts its words and slots.
+func (f *keyFilter) size() int64 {
+	if f == nil {
+		return 0
+	}
+	return int64(len(f.words) + len(f.deleted))
 }
 
 var keySeed = maphash.MakeSeed()
@@ -35,10 +55,15 @@ func (f *keyFilter) bitsOf(h uint64) (word *atomic.Uint64, mask uint64) {
 	return &f.words[n], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
 
-func (f *keyFilter) slotOf(h uint64) *atomic.Uint64 { return &f.deleted[h%uint64(len(f.deleted))] }
+// hashKey chooses a key's bits, and is part of the stored format. Keys that share it only cost a lookup.
+func hashKey(k []byte) uint64 { return xxhash.Sum64(k) }
 
-// hashKey is never zero, which is an empty slot.
-func hashKey(k []byte) uint64 { return maphash.Bytes(keySeed, k) | 1<<30 }
+// slotOf returns the slot that says that a key is deleted, and what it then holds, which is never zero. Keys that shared this hash
+// would hide each other, so it has a secret seed.
+func (f *keyFilter) slotOf(k []byte) (_ *atomic.Uint64, h uint64) {
+	h = maphash.Bytes(keySeed, k) | 1<<63
+	return &f.deleted[h%uint64(len(f.deleted))], h
+}
 
 func (f *keyFilter) passesAll() bool { return f == nil || len(f.words) == 0 }
 
@@ -47,21 +72,23 @@ func (f *keyFilter) passes(k []byte) bool {
 	if f.passesAll() {
 		return true
 	}
-	h := hashKey(k)
-	word, mask := f.bitsOf(h)
-	return word.Load()&mask == mask && f.slotOf(h).Load() != h
+	if word, mask := f.bitsOf(hashKey(k)); word.Load()&mask != mask {
+		return false
+	}
+	slot, h := f.slotOf(k)
+	return slot.Load() != h
 }
 
-// add reports whether the key is surely new.
-func (f *keyFilter) add(k []byte) bool {
+// add takes a key with its hashKey, and reports whether any bit was new.
+func (f *keyFilter) add(k []byte, hash uint64) bool {
 	if f.passesAll() {
 		return false
 	}
-	h := hashKey(k)
-	if word, mask := f.bitsOf(h); word.Or(mask)&mask != mask {
+	if word, mask := f.bitsOf(hash); word.Or(mask)&mask != mask {
 		return true
 	}
-	f.slotOf(h).CompareAndSwap(h, 0)
+	slot, h := f.slotOf(k)
+	slot.CompareAndSwap(h, 0)
 	return false
 }
 
@@ -80,8 +107,9 @@ func (f *keyFilter) addAll(hashes []uint64) {
 
 // remove comes after the key's row has been deleted. It notes only a key whose bits are set, since add looks for no other.
 func (f *keyFilter) remove(k []byte) {
-	if h := hashKey(k); !f.passesAll() && f.passes(k) {
-		f.slotOf(h).Store(h)
+	if !f.passesAll() && f.passes(k) {
+		slot, h := f.slotOf(k)
+		slot.Store(h)
 	}
 }
 
@@ -100,9 +128,17 @@ func (s *Shard) filterRowLocked(k key, value []byte, deleted *[]key) {
 		return
 	}
 	*deleted = slices.DeleteFunc(*deleted, func(other key) bool { return bytes.Equal(k, other) })
+	hash := hashKey(k)
 	for _, f := range [...]*keyFilter{s.filter.Load(), s.nextFilter} {
-		if f.add(k) && f.keys.Add(1) == 2*f.planned+1 {
+		if !f.add(k, hash) {
+			continue
+		}
+		if f.keys.Add(1) == 2*f.planned+1 {
 			loops.Signal(s.store.filterDue)
+		}
+		if f != s.nextFilter {
+			f.unsaved = binary.LittleEndian.AppendUint64(f.unsaved, hash)
+			s.countUnsaved(wordSize)
 		}
 	}
 }

@@ -2,10 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,14 +13,15 @@ import (
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
-// A filter is not stored. It is filled in the background after a start, and again when its keys have doubled. Until the first is
-// ready, every lookup goes to the database.
+// A filter is filled in the background if none is stored, and again when its keys have doubled. Until the first is ready, every lookup
+// goes to the database.
 
 const (
 	// With five keys in a word, about one absent key in a hundred passes the filter. With ten it is one in twelve.
 	keysPerWord     = 5
 	wordsPerDeleted = 8
 	minFilterKeys   = 4096
+	hashesAtOnce    = 256
 	// All filters together take at most this part of the store's memory.
 	filterShare = 16
 	// Filling reads so many keys at a time. In the background it then rests, and longer for each entry that has come meanwhile.
@@ -48,14 +49,14 @@ func (s *Store) fillFiltersInBackground(ctx context.Context) {
 	}
 }
 
-// fillFilters gives a new filter to each shard that has none, or has outgrown it.
+// fillFilters gives a new filter to each shard that has none, or has outgrown it, and stores those that are due.
 func (s *Store) fillFilters(ctx context.Context, rest func()) error {
 	for _, shard := range s.allShards() {
 		for {
 			next, err := shard.beginFilter()
 			if next != nil {
 				err = shard.fillFilter(ctx, next, rest)
-				shard.endFilter(next, err == nil)
+				err = errors.Join(err, shard.endFilter(next, err == nil))
 			}
 			if err != nil {
 				return err
@@ -64,35 +65,33 @@ func (s *Store) fillFilters(ctx context.Context, rest func()) error {
 				break
 			}
 		}
+		if err := shard.storeFilter(ctx, rest); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 // beginFilter returns an empty filter that gets every key written from now on, or nil if none is due.
-func (s *Shard) beginFilter() (_ *keyFilter, err error) {
-	var keys int64
-	switch old := s.filter.Load(); {
-	case old == nil:
-		keys, err = s.estimateKeys()
-	case old.overfull():
-		keys = old.keys.Load()
-	default:
+func (s *Shard) beginFilter() (*keyFilter, error) {
+	old := s.filter.Load()
+	if old != nil && !old.overfull() {
 		return nil, nil
 	}
+	// The old filter's own count will not do, since it includes the keys that have been deleted.
+	planned, err := s.estimateKeys()
 	if err != nil {
 		return nil, err
 	}
-	next, room := &keyFilter{planned: max(keys, minFilterKeys)}, s.store.options.Memory/filterShare/8
-	for _, other := range s.store.allShards() {
-		if f := other.filter.Load(); f != nil && other != s {
-			room -= int64(len(f.words) + len(f.deleted))
-		}
+	planned = max(planned, minFilterKeys)
+	if old != nil {
+		planned = max(planned, old.found)
 	}
-	if words := next.planned / keysPerWord; room >= words/2 {
-		all := make([]atomic.Uint64, min(words+words/wordsPerDeleted, room))
-		slots := len(all) / (wordsPerDeleted + 1)
-		next.deleted, next.words = all[:slots], all[slots:]
+	var size int64
+	if words, room := planned/keysPerWord, s.filterRoom(s.store.allShards()); room >= words/2 {
+		size = min(words+words/wordsPerDeleted, room)
 	}
+	next := newKeyFilter(planned, size)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.nextFilter != nil {
@@ -100,6 +99,17 @@ func (s *Shard) beginFilter() (_ *keyFilter, err error) {
 	}
 	s.nextFilter = next
 	return next, nil
+}
+
+// filterRoom returns the size that the other shards' filters leave for this one's.
+func (s *Shard) filterRoom(shards []*Shard) int64 {
+	room := s.store.options.Memory / filterShare / wordSize
+	for _, other := range shards {
+		if other != s {
+			room -= other.filter.Load().size()
+		}
+	}
+	return room
 }
 
 // estimateKeys counts the shard's share of the keys in the database's files. If that is far too few, the filter is filled twice.
@@ -126,20 +136,26 @@ func (s *Shard) fillFilter(ctx context.Context, f *keyFilter, rest func()) (err 
 }
 
 // endFilter puts a filled filter to use, unless a Raft snapshot has replaced the rows meanwhile.
-func (s *Shard) endFilter(f *keyFilter, filled bool) {
+func (s *Shard) endFilter(f *keyFilter, filled bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.nextFilter != f {
-		return
+		return nil
 	}
 	s.nextFilter = nil
-	if filled {
-		s.filter.Store(f)
+	if !filled {
+		return nil
 	}
+	if err := s.disownStoredFilterLocked(); err != nil {
+		return err
+	}
+	f.found = f.keys.Load()
+	s.filter.Store(f)
+	return nil
 }
 
 func (s *Shard) addStoredKeys(ctx context.Context, f *keyFilter, all key, rest func()) error {
-	hashes := make([]uint64, 0, 256)
+	hashes := make([]uint64, 0, hashesAtOnce)
 	for from := all; ctx.Err() == nil; rest() {
 		low, count := from, int64(0)
 		from = nil

@@ -70,7 +70,7 @@ func (s *Shard) replace(next func() (key, value []byte, err error)) (err error) 
 }
 
 func (in *ingestion) fill(next func() (key, value []byte, err error)) error {
-	for _, kind := range allKinds {
+	for _, kind := range storedKinds {
 		if err := in.create(kind); err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func (in *ingestion) create(kind byte) error {
 }
 
 func (in *ingestion) take(k, value []byte) (err error) {
-	if len(k) < prefixSize || in.files[k[0]] == nil || k[0] == kindPageAddress || string(k[:prefixSize]) != string(in.shard.key(k[0])) {
+	if len(k) < prefixSize || !slices.Contains(allKinds, k[0]) || k[0] == kindPageAddress || string(k[:prefixSize]) != string(in.shard.key(k[0])) {
 		return fmt.Errorf("the Raft snapshot has a row that is not shard %d's: %w", in.shard.id, record.ErrMalformed)
 	}
 	switch k[0] {

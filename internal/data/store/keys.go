@@ -24,6 +24,12 @@ const (
 	kindPending     = 'x' // table, group: empty; the group has snapshots to build or to drop
 )
 
+// These rows hold this replica's key filter, and never leave it. The words seldom change, so they sort before all that does.
+const (
+	kindFilterWords = 'a' // number: so many of its words
+	kindFilterKeys  = 'b' // nothing: its header. An index: the hashes that it gained before the checkpoint there
+)
+
 // These rows occur only in entries. A checkpoint turns them into pages and heads.
 const (
 	kindBlock = 'B' // table, group: its next block, and that block's tags
@@ -40,7 +46,9 @@ const (
 var (
 	kinds         = []byte{kindCatalog, kindConflict, kindSkipIndex, kindHeads, kindPlace, kindPageAddress, kindOther, kindHistory, kindReceipt, kindState, kindPending}
 	transferKinds = []byte{kindChunk, kindIndex, kindPage}
-	allKinds      = slices.Sorted(slices.Values(slices.Concat(kinds, transferKinds)))
+	allKinds      = slices.Sorted(slices.Values(slices.Concat(kinds, transferKinds))) // of a shard's contents
+	filterKinds   = []byte{kindFilterWords, kindFilterKeys}
+	storedKinds   = slices.Concat(filterKinds, allKinds)
 )
 
 const (
