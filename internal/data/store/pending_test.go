@@ -59,7 +59,7 @@ func (s retaining) want(t *testing.T, want int) {
 }
 
 func TestAReplacedSnapshotIsLeftAloneUntilItExpires(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	bubble.Alone(t, func(t *testing.T) {
 		s := newRetaining(t, 8)
 		s.want(t, 8)
 		before := s.Replicas[1].Store.PendingVisits()
@@ -79,7 +79,7 @@ func TestAReplacedSnapshotIsLeftAloneUntilItExpires(t *testing.T) {
 }
 
 func TestReplacedSnapshotsYieldToTheLimits(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	bubble.Alone(t, func(t *testing.T) {
 		s := newRetaining(t, 8)
 		s.want(t, 8)
 		s.Replicas[1].Store.SetLimits(store.Limits{ShardLogBytes: 900 << 10})
@@ -99,7 +99,7 @@ func TestReplacedSnapshotsYieldToTheLimits(t *testing.T) {
 }
 
 func TestTheReplacedSnapshotThatWasSentLastIsTheLastToGo(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	bubble.Alone(t, func(t *testing.T) {
 		s := newRetaining(t, 8)
 		time.Sleep(time.Minute)
 		s.Replicas[1].NoteServed(s.tables[7], 1)

@@ -6,6 +6,7 @@
 package bubble
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 )
@@ -16,4 +17,18 @@ func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	defer serializeTimers()()
 	synctest.Test(t, test)
+}
+
+// Alone is Test for code that compresses. Libraries pool objects whose channels belong to one bubble, so no other test may run meanwhile.
+func Alone(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	emptyPools()
+	defer emptyPools()
+	Test(t, test)
+}
+
+// emptyPools relies on a sync.Pool keeping nothing through two collections.
+func emptyPools() {
+	runtime.GC()
+	runtime.GC()
 }

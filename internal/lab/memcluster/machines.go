@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,14 +38,12 @@ type Machines struct {
 }
 
 // Test runs a test in virtual time, which starts at the real time so that files' dates make sense.
-// The test must not be parallel, since libraries pool objects whose channels belong to one bubble of virtual time.
+// The test must not be parallel: see [bubble.Alone].
 func Test(t *testing.T, test func(*testing.T, *Machines)) {
 	t.Helper()
-	emptyPools()
-	defer emptyPools()
 	defer slog.SetDefault(slog.Default())
 	now := time.Now()
-	bubble.Test(t, func(t *testing.T) {
+	bubble.Alone(t, func(t *testing.T) {
 		slog.SetDefault(slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 		time.Sleep(time.Until(now))
 		m := &Machines{network: memnet.New(latency), disks: map[string]*disk{}}
@@ -57,12 +54,6 @@ func Test(t *testing.T, test func(*testing.T, *Machines)) {
 		})
 		test(t, m)
 	})
-}
-
-// emptyPools relies on a sync.Pool keeping nothing through two collections.
-func emptyPools() {
-	runtime.GC()
-	runtime.GC()
 }
 
 // atRest calls f while every other goroutine is blocked and time stands still.
