@@ -46,3 +46,22 @@ A second reader asked for a flag whenever the old nodes cannot be reached. There
 | Refuses the connection, answers without a quorum, or is another program's or the restored cluster's | Step 1 of the runbook is done | The restore is real, as the runbook says |
 
 A flag in the second case too would end [the last bug of rehearsals](bugs/undeclared-rehearsal-stops-cluster.md), which loses nothing and takes a restart to undo. But it would fail every release that follows 0.5.0's runbook, so it was not built.
+
+## The word, always
+
+That reasoning left a wrong answer. A firewall that refuses connections makes a running cluster look down, and such a cluster was in service at the restore, so it took the proof for a rehearsal's and went on saving writes.
+
+| Option | Against |
+|---|---|
+| A bare release means `--replace` if the old addresses refuse | It keeps every script. But a drill behind such a firewall would stop the real cluster, which is a guess the other way |
+| **The release refuses without `--replace` or `--rehearsal`** | Chosen, for 0.7.0. A runbook of 0.6.0 fails at its last step, with the remedy in the message and the tablets still held |
+
+The restored cluster refuses, and not the command, so an earlier command line is refused too. Nobody is asked who has already said it: after `restore --rehearsal`, or after `recover`, which is never a rehearsal.
+
+With no guess left, the nodes' record of when they had been in service went, with the weaker proof and the poll of the old nodes: about 230 lines, and a change of a file's time each second.
+
+`--replace` used to be the unusual flag, and so also meant "I know that the old cluster ran on". In a runbook it means no such thing. So a cluster that was seen with a quorum after the restore now takes `--accept-outdated-access` as well.
+
+`restore --hold-tablets=false` has no release to ask. It still refuses while the old nodes run or are silent, and otherwise counts as `--replace`. That loses nothing, and is what remains of [the rehearsal's bug](bugs/undeclared-rehearsal-stops-cluster.md).
+
+Acceptance cases that run a bare `tablets release` after `restore` no longer set themselves up, and need `--replace` added.

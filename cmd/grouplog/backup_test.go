@@ -133,7 +133,7 @@ $ grouplog import late.csv --type orders --region north --profile restored/opera
 0
 $ grouplog tablets admit back --profile restored/operator.json && as back sync north/orders && as back get north orders 17
 ..."fields":{"hours":1}}
-$ grouplog tablets release --profile restored/operator.json
+$ grouplog tablets release --replace --profile restored/operator.json
 $ grouplog device revoked --profile restored/operator.json
 early
 late

@@ -18,7 +18,8 @@ func restoreCommand() *cobra.Command {
 BACKUP is the folder or s3://BUCKET/PREFIX of a continuous backup, or the folder of one that was taken by hand.
 It works like init: each NODE is ` + pki.MemberSyntax + `, and starts with an
 empty data folder. If restore is interrupted, run the same command again: it keeps the keys and the shards already sent.
-Tablets are held off until the office has sent its writes again, and you run "grouplog tablets release".`,
+Tablets are held off until the office has sent its writes again, and you run "grouplog tablets release"
+with --replace or --rehearsal.`,
 		Example: "  grouplog restore /mnt/backups sync1.example.com sync2.example.com sync3.example.com --dir restored",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -57,7 +58,7 @@ func firstStateFlags(cmd *cobra.Command, job *restore.Job) {
 	flags.StringArrayVar(&job.Audits, "audit", nil, "an old node's data `folder` or audit.log, for the keys and revocations since the backup; may be repeated")
 	flags.BoolVar(&job.AcceptDoubt, "accept-outdated-access", false, "go on although revocations may be missing, or keys may have been rotated since")
 	flags.BoolVar(&job.AcceptLost, "accept-lost-records", false, "go on although records are damaged, or have moved and are in no region or in two")
-	hold := flags.Bool("hold-tablets", true, "refuse tablets' syncs until \"grouplog tablets release\"; with --hold-tablets=false, a write that the office sends again can replace a tablet's later edit")
+	hold := flags.Bool("hold-tablets", true, "refuse tablets' syncs until \"grouplog tablets release\"; --hold-tablets=false releases them at once, as with --replace unless --rehearsal is given, and a write that the office sends again can replace a tablet's later edit")
 	cmd.PreRun = func(*cobra.Command, []string) {
 		job.HoldTablets, job.AdmitTablets = *hold && flags.Changed("hold-tablets"), !*hold
 	}

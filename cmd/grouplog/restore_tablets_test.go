@@ -29,7 +29,7 @@ $ sync && ana add north order 17 hours=5 && sync && hours
 	restoreOnto(t, shell, "monday", "...Tablets are held off...status 0")
 	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog status | grep HELD
 TABLETS ARE HELD OFF ...
-$ sync --patience 1s 2> /dev/null; grouplog office put north order 17 '{"hours":10}' > /dev/null && grouplog tablets release > /dev/null
+$ sync --patience 1s 2> /dev/null; grouplog office put north order 17 '{"hours":10}' > /dev/null && grouplog tablets release --replace > /dev/null
 $ grouplog status | grep HELD; sync --patience 60s && hours
 15
 `)
@@ -46,7 +46,7 @@ $ sync && ana add north order 17 hours=5 && ana move north order 18 south depot 
 		t.Fatal(err)
 	}
 	restoreOnto(t, shell, "monday", "...status 0")
-	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review Ana && grouplog tablets release && grouplog tablets review ben
+	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review Ana && grouplog tablets release --replace && grouplog tablets review ben
 grouplog: tablets are not being held off...
 $ sync 2> /dev/null; grouplog office list north order | awk '{ print $1 }' | xargs; ana problems | grep -c 'for review'
 17 18
@@ -70,7 +70,7 @@ $ sync && ana add north order 17 hours=100
 	}
 	// To the tablet, an epoch that lies ahead is the same as a slow clock.
 	restoreOnto(t, shell, fmt.Sprint("monday --epoch ", time.Now().Add(6*time.Hour).UnixMilli()), "...status 0")
-	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review ana && grouplog tablets release
+	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review ana && grouplog tablets release --replace
 $ sync 2> /dev/null; ana add north order 17 hours=5 && sync 2> /dev/null; hours; ana problems | grep -c 'for review'
 15
 1
@@ -92,7 +92,7 @@ $ sync south/order && ana append north order 17 log=third && sync south/order
 	}
 	restoreOnto(t, shell, "monday", "...status 0")
 	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json
-$ (grouplog office move north order 17 south && grouplog tablets release) > /dev/null
+$ (grouplog office move north order 17 south && grouplog tablets release --replace) > /dev/null
 $ sync south/order --patience 60s 2> /dev/null; sync south/order 2> /dev/null; grouplog office refused | grep -oE 'first|second|third' | xargs
 first second third
 $ grouplog office refused | grep -c 'restore'

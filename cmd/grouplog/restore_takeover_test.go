@@ -47,7 +47,7 @@ func TestAnOldNodeStopsWhenATabletComesFromItsRestore(t *testing.T) {
 	restoreOnto(t, o.Shell, "monday", "...status 0")
 	o.start(0)
 	o.Run(crossing + "$ grouplog status --wait > /dev/null && grouplog tablets admit ana --profile restored/operator.json && cross " + o.Addrs()[0] + "\n...epoch_changed...\n")
-	o.releaseBlindly("")
+	o.releaseBlindly(`{"intent":"replace"}`)
 	o.Run(crossing + "$ cross " + o.Addrs()[0] + " > /dev/null\n")
 	o.awaitText(o.LogPath(0), takenOver, 1)
 }
@@ -56,12 +56,9 @@ func TestARehearsalOfTheWholeRunbookStopsNoClusterThatWasRunning(t *testing.T) {
 	o := backedUpByHand(t, 3)
 	o.must(o.Kill(2))
 	restoreOnto(t, o.Shell, "monday", "...status 0")
-	o.releaseBlindly("")
-	o.Run(`$ for n in n1 n2; do until [ -n "$(find grouplog-cluster/$n -name runs.json -newer restored/restore.json)" ]; do sleep 0.1; done; done
-`)
+	o.releaseBlindly(`{"intent":"rehearse"}`)
 	o.must(o.Kill(0), o.Kill(1))
 	o.start(0, 1, 2)
-	// The node that was down asks the others.
 	o.Run(crossing + "$ for try in 1 2 3; do grouplog status --wait && cross " + o.Addrs()[2] + "; done > /dev/null; cross " + o.Addrs()[0] + "\n...epoch_changed...\n")
 }
 
@@ -69,7 +66,7 @@ func TestAnOldNodeLearnsOfItsRestoreFromTheBackup(t *testing.T) {
 	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
 	b.must(b.Kill(0))
 	restoreOnto(t, b.Shell, "backups", "...status 0")
-	b.Run("$ export GROUPLOG_PROFILE=restored/operator.json; grouplog backup start > /dev/null && grouplog tablets release\n")
+	b.Run("$ export GROUPLOG_PROFILE=restored/operator.json; grouplog backup start > /dev/null && grouplog tablets release --replace\n")
 	for starts := range 2 {
 		b.must(b.Kill(0), b.Start(0))
 		b.awaitText(b.LogPath(0), takenOver, starts+1)
@@ -130,10 +127,39 @@ func TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord(t *testing.T)
 				o.Run(release + "\n" + stillRuns)
 			}
 			o.must(o.Kill(0))
-			o.Run(release + "\ngrouplog: the old cluster ran on after this restore...\n" + release + " --replace\n")
+			const ranOn = "\ngrouplog: the old cluster ran on after this restore...\n"
+			o.Run(release + ranOn + release + " --replace" + ranOn + release + " --replace --accept-outdated-access\n")
 			o.expectEndByTablet(0)
 		})
 	}
+}
+
+const sayWhich = "\ngrouplog: say what this restore is for: ...\n"
+
+// The old node's address refuses connections at the restore and at the release, as it would behind a firewall.
+func TestAnOldClusterThatSeemsDownNeedsTheOperatorsWord(t *testing.T) {
+	const release = "$ grouplog tablets release --profile restored/operator.json"
+	for _, word := range []string{" --replace", " --rehearsal"} {
+		t.Run(word, func(t *testing.T) {
+			o := backedUpByHand(t, 1)
+			o.must(o.Kill(0))
+			restoreOnto(t, o.Shell, "monday", "...status 0")
+			o.Run(release + sayWhich + "$ grouplog status --profile restored/operator.json | grep -c HELD\n1\n" + release + word + "\n")
+			if word == " --replace" {
+				o.expectEndByTablet(0)
+				return
+			}
+			o.start(0)
+			o.Run(crossing + "$ grouplog status --wait > /dev/null && cross " + o.Addrs()[0] + "\n...epoch_changed...\n$ grouplog office put north order afterwards '{}' > /dev/null\n")
+		})
+	}
+}
+
+func TestAnOldNodeStopsForARestoreThatHeldNoTablets(t *testing.T) {
+	o := backedUpByHand(t, 1)
+	o.must(o.Kill(0))
+	restoreOnto(t, o.Shell, "monday --hold-tablets=false", "...status 0")
+	o.expectEndByTablet(0)
 }
 
 const stillRuns = "...grouplog: the old cluster still runs at ...\n"
@@ -174,7 +200,7 @@ func TestAnOldNodeStopsForAnEpochThatIsNotTheTime(t *testing.T) {
 	o := backedUpByHand(t, 1)
 	o.must(o.Kill(0))
 	restoreOnto(t, o.Shell, fmt.Sprint("monday --epoch ", time.Now().Add(24*time.Hour).UnixMilli()), "...status 0")
-	o.Run("$ grouplog tablets release --profile restored/operator.json && grouplog status --json --profile restored/operator.json | grep -c undated\n1\n")
+	o.Run("$ grouplog tablets release --replace --profile restored/operator.json\n")
 	o.expectEndByTablet(0)
 }
 
@@ -186,7 +212,7 @@ func TestAnOldNodeThatWasLeftRunningStopsWithOneThatReturns(t *testing.T) {
 		return err == nil && slices.Contains(status.Nodes[0].Faults, "out of touch with a majority of the meta shard")
 	})
 	restoreOnto(t, o.Shell, "monday", "...status 0")
-	o.Run("$ grouplog tablets release --profile restored/operator.json\n")
+	o.Run("$ grouplog tablets release --replace --profile restored/operator.json\n")
 	o.expectEndByTablet(1)
 	o.awaitText(o.LogPath(0), takenOver, 1)
 }
@@ -208,7 +234,7 @@ func TestOldNodesThatAreOutOfReachNeedTheOperatorsWord(t *testing.T) {
 		o.Run("$ timeout 60 grouplog restore monday " + newNode(t) + " --dir unheld --hold-tablets=false\n...grouplog: leave out --hold-tablets=false...\n")
 		restoreOnto(t, o.Shell, "monday", "...status 0")
 		o.must(o.Kill(0))
-		o.Run(release + "\ngrouplog: ...or was out of reach...\n" + release + " --replace\n")
+		o.Run(release + sayWhich + release + " --replace\n")
 		o.expectEndByTablet(0)
 	})
 }
@@ -226,12 +252,12 @@ Formed cluster ...
 }
 
 func TestAnOldNodeStopsThoughItsRestoreHasBeenRecoveredSince(t *testing.T) {
-	for _, between := range []string{"grouplog tablets release", "true"} {
+	for _, between := range []string{"grouplog tablets release --replace", "true"} {
 		t.Run(between, func(t *testing.T) {
 			o := backedUpByHand(t, 1)
 			o.must(o.Kill(0))
 			o.restoreAndRecover("monday", between)
-			o.Run("$ grouplog tablets release --profile recovered/operator.json\n")
+			o.Run("$ grouplog tablets release --replace --profile recovered/operator.json\n")
 			o.expectEndByTablet(0) // the survivor is the first of the restored profile's addresses
 		})
 	}
@@ -255,7 +281,7 @@ func TestAReleaseLooksAgainForWithdrawals(t *testing.T) {
 			b.Run(`$ cd restored; export GROUPLOG_PROFILE=operator.json; grouplog tablets release --replace 2> said; grep -c 'early\|found' said; cat said
 0
 grouplog: the old cluster has withdrawn access since ...stolen...
-$ grouplog status | grep -c HELD && grouplog tablets release --accept-outdated-access
+$ grouplog status | grep -c HELD && grouplog tablets release --replace --accept-outdated-access
 1
 `)
 		})
@@ -295,7 +321,7 @@ func TestARestoreOfAHeldClusterInheritsItsLookForWithdrawals(t *testing.T) {
 			b.must(first.Process.Kill())
 			b.Run("$ mv restored first && mv new first-data\n")
 			restoreOnto(t, b.Shell, "backups "+c[0], "...status 0")
-			b.Run("$ grouplog tablets release --profile restored/operator.json\ngrouplog: " + c[1] + "\n$ grouplog tablets release --profile restored/operator.json --accept-outdated-access\n")
+			b.Run("$ grouplog tablets release --replace --profile restored/operator.json\ngrouplog: " + c[1] + "\n$ grouplog tablets release --replace --profile restored/operator.json --accept-outdated-access\n")
 		})
 	}
 }
@@ -307,11 +333,11 @@ func TestAReleaseThatCannotLookForWithdrawalsSaysSo(t *testing.T) {
 	restoreOnto(t, o.Shell, "monday --audit aside", "...status 0")
 	o.Run(`$ mkdir laptop && cp restored/operator.json laptop && export GROUPLOG_PROFILE=laptop/operator.json; grouplog tablets release --replace
 grouplog: cannot look for later withdrawals ...
-$ export GROUPLOG_PROFILE=restored/operator.json; mv aside away; grouplog tablets release
+$ export GROUPLOG_PROFILE=restored/operator.json; mv aside away; grouplog tablets release --replace
 grouplog: cannot look again ...aside...--accept-outdated-access
-$ mv away aside; mv grouplog-cluster away; grouplog tablets release
+$ mv away aside; mv grouplog-cluster away; grouplog tablets release --replace
 grouplog: cannot look again ...grouplog-cluster...--accept-outdated-access
-$ grouplog status | grep -c HELD && grouplog tablets release --accept-outdated-access
+$ grouplog status | grep -c HELD && grouplog tablets release --replace --accept-outdated-access
 1
 `)
 }
@@ -321,11 +347,11 @@ func TestAReleaseRefusesWhileTheBackupIsAway(t *testing.T) {
 	b.Run(awaitPoint)
 	b.must(b.Kill(0))
 	restoreOnto(t, b.Shell, "backups", "...status 0")
-	b.Run(`$ export GROUPLOG_PROFILE=restored/operator.json; mv backups away; grouplog tablets release
+	b.Run(`$ export GROUPLOG_PROFILE=restored/operator.json; mv backups away; grouplog tablets release --replace
 grouplog: cannot look again ...backups...--accept-outdated-access
-$ mkdir backups; grouplog tablets release
+$ mkdir backups; grouplog tablets release --replace
 grouplog: cannot look again ...backups...--accept-outdated-access
-$ rmdir backups; mv away backups; grouplog tablets release
+$ rmdir backups; mv away backups; grouplog tablets release --replace
 `)
 }
 
@@ -339,9 +365,9 @@ func TestAReleaseExcusesAnUnconfirmedWithdrawalThatWasRepeated(t *testing.T) {
 			b.must(err)
 			b.Run("$ new=" + keys.Profile().Addresses[0] + `; grouplog device revoke stolen --server $new &> /dev/null || echo unconfirmed
 unconfirmed
-$ export GROUPLOG_PROFILE=restored/operator.json; grouplog backup start > /dev/null && grouplog device revoke other && grouplog tablets release
+$ export GROUPLOG_PROFILE=restored/operator.json; grouplog backup start > /dev/null && grouplog device revoke other && grouplog tablets release --replace
 grouplog: the old cluster has withdrawn access since ...stolen...
-$ grouplog device revoke stolen --profile ` + profile + ` && grouplog tablets release
+$ grouplog device revoke stolen --profile ` + profile + ` && grouplog tablets release --replace
 `)
 		})
 	}
@@ -387,15 +413,12 @@ $ ls backups/chains | grep -c .
 `)
 }
 
-// The node was in service at the epoch's time, so its own record takes the restore for a rehearsal.
 func TestAnOldNodeThatWasStoppedBetweenTwoRunsOfItsRestoreStaysStopped(t *testing.T) {
 	o := backedUpByHand(t, 1)
-	o.Run("$ grouplog restore monday " + newNode(t) + ` --dir restored --keys-only > /dev/null
-$ until [ -n "$(find grouplog-cluster/n1 -name runs.json -newer restored/restore.json)" ]; do sleep 0.1; done
-`)
+	o.Run("$ grouplog restore monday " + newNode(t) + " --dir restored --keys-only > /dev/null\n")
 	o.must(o.Kill(0))
 	serveIn(t, o.Shell, "restored/nodes/n1.json", "new")
-	o.Run("$ grouplog restore monday --dir restored > /dev/null && grouplog tablets release --profile restored/operator.json\n")
+	o.Run("$ grouplog restore monday --dir restored > /dev/null && grouplog tablets release --replace --profile restored/operator.json\n")
 	o.expectEndByTablet(0)
 }
 
@@ -410,7 +433,7 @@ func TestTwoOldNodesOfFourStopIfTheyCanServe(t *testing.T) {
 		}
 	}
 	restoreOnto(t, o.Shell, "monday", "...status 0")
-	o.Run("$ grouplog tablets release --profile restored/operator.json\n")
+	o.Run("$ grouplog tablets release --replace --profile restored/operator.json\n")
 	o.start(voters[:2]...)
 	o.bringTablet(voters[0])
 }

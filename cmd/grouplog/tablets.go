@@ -43,7 +43,7 @@ func tabletsCommand() *cobra.Command {
 func releaseTabletsCommand(conn *connection) *cobra.Command {
 	var rehearsal, replace, acceptDoubt bool
 	cmd := &cobra.Command{
-		Use:   "release",
+		Use:   "release --replace|--rehearsal",
 		Short: "End the hold of a restore, once the office has sent its writes again and the old nodes are stopped",
 		Args:  cobra.NoArgs,
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
@@ -53,16 +53,16 @@ func releaseTabletsCommand(conn *connection) *cobra.Command {
 			} else if replace {
 				intent = cluster.Replace
 			}
+			if acceptDoubt {
+				return cluster.ReleaseTablets(cmd.Context(), client, intent, nil)
+			}
 			return cluster.ReleaseTablets(cmd.Context(), client, intent, func(epoch uint64) error {
-				if acceptDoubt {
-					return nil
-				}
 				return restore.CheckNoLaterWithdrawal(cmd.Context(), filepath.Dir(conn.profilePath()), epoch)
 			})
 		}),
 	}
 	cmd.Flags().BoolVar(&rehearsal, "rehearsal", false, "the restore is a rehearsal, and must never stop the real cluster")
-	cmd.Flags().BoolVar(&replace, "replace", false, "the restore is real, though old nodes are out of reach or ran on after it; they stop when they hear of it, so first repeat any revocation that they took")
+	cmd.Flags().BoolVar(&replace, "replace", false, "the restore is real, and old nodes stop when they hear of it; first repeat any revocation that they have taken since")
 	cmd.Flags().BoolVar(&acceptDoubt, "accept-outdated-access", false, "go on although the old cluster has, or may have, withdrawn access since the restore; first repeat that here")
 	cmd.MarkFlagsMutuallyExclusive("rehearsal", "replace")
 	return cmd

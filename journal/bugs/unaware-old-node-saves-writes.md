@@ -12,9 +12,10 @@
 
 **Confirmed for 0.7.0 by a second reader (a model),** from `cluster/takeover.go`. The reader also weighed a note in the backup's place that a starting node must read first. A backup by hand has no such place, and a broken share would keep a sound cluster from starting.
 
-## What is still open
+## A running cluster that passed for down
 
-The reader did not confirm the other half, which is now the known issue *old-cluster-passes-for-down*. It was found by reading, and has no script.
-If a firewall refuses the operator's connections in the name of a running cluster, the release needs no flag. That cluster was in service at the restore, so it goes on even after a tablet has brought it the proof.
+The reader did not confirm the other half, *old-cluster-passes-for-down*. If a firewall refused the operator's connections in the name of a running cluster, the release needed no flag. That cluster was in service at the restore, so it went on even after a tablet had brought it the proof.
 
-**The remedy** is a safe refusal: `tablets release` always demands `--replace` or `--rehearsal`. Every old node then stops when it hears, and [a rehearsal stops none](undeclared-rehearsal-stops-cluster.md). [It was rejected](../takeover.md#machines-that-do-not-answer) because runbooks would need the flag, which is a cost, and no proof that it cannot be done.
+**Fix.** [`tablets release` always demands `--replace` or `--rehearsal`](../takeover.md#the-word-always), and every old node stops when it hears of the first.
+
+**Test.** `TestAnOldClusterThatSeemsDownNeedsTheOperatorsWord`, and `TestAnOldClusterThatRanOutOfReachStopsOnTheOperatorsWord` for one that was in service throughout.

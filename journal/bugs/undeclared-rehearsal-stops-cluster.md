@@ -10,4 +10,4 @@
 
 **Test.** `TestARehearsalStopsNoClusterThatWasDown`. It fails if a rehearsal gives a proof, or may back up into the real place.
 
-**Open** without that flag, if the real nodes' addresses refuse connections or answer without a quorum. Those commands, on those files, are exactly a real restore's, after which the old nodes must stop. The only refusal is to demand a flag of every restore: see [the options](../takeover.md).
+**Narrowed.** [The release now demands](../takeover.md#the-word-always) `--replace` or `--rehearsal`. It stays open for `restore --hold-tablets=false`, which no release follows, and which counts as `--replace`.

@@ -91,13 +91,11 @@ type Cluster struct {
 	mirror mirror
 	view   atomic.Pointer[placement.View]
 	usual  atomic.Pointer[func() (usual, successors []peer.NodeID)] // worked out when first needed
-	pulled atomic.Pointer[time.Time]                                // when the last pull began that succeeded
 	wake   chan struct{}                                            // asks for a pull now
 
 	isolated  atomic.Bool // see succession.go
 	ended     chan Ended
-	takeover  takeover
-	service   serviceLog
+	proof     atomic.Pointer[func() uint64] // see Proof. It is worked out when first needed after a change of settings
 	tellEnded func(context.Context, Ended) (map[string]bool, map[string]error)
 
 	pullMu   sync.Mutex
@@ -120,8 +118,6 @@ func Open(config Config) (*Cluster, error) {
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))
-	c.service.open(config.Dir)
-	c.takeover.rivals = make(chan uint64, 1)
 	c.forgetProof()
 	c.clocks.readings = map[peer.NodeID]time.Time{}
 	c.past.open(config.Dir)
@@ -155,7 +151,6 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	c.transport, c.host = transport, host
 	c.lapseWithLinks()
 	c.serveTrust()
-	c.serveTakeover()
 	transport.HandleMessage(methodBusy, c.receiveBusy)
 	transport.HandleMessage(methodCondition, c.hearCondition)
 	c.askSightings = Broadcast(c, methodSightings, checksummed, c.serveSightings)
@@ -173,8 +168,6 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.follow(ctx) })
 	group.Go(func() error { return c.stopOnceEnded(ctx) })
-	group.Go(func() error { c.yieldToRestores(ctx); return nil })
-	group.Go(func() error { c.keepServiceLog(ctx); return nil })
 	group.Go(func() error { c.reconcile(ctx); return nil })
 	group.Go(func() error { c.balance(ctx); return nil })
 	group.Go(func() error { c.completeUpgrade(ctx); c.makeEscrowSecret(ctx); return nil })

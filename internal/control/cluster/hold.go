@@ -67,12 +67,13 @@ const releasePath = "/admin/v1/tablets/release"
 
 type release struct {
 	Intent Intent `json:"intent,omitempty"`
-	// Outlived only sets that of the Restoration, and releases nothing.
+	// Outlived and RanOn only set those of the Restoration, and release nothing.
 	Outlived bool `json:"outlived,omitempty"`
+	RanOn    bool `json:"ran_on,omitempty"`
 }
 
-// ReleaseTablets ends the hold, unless the old cluster still runs or may. An intent replaces that of the restore.
-// Once that cluster is taken for stopped, lastCheck is called with the restored one's epoch, and may forbid it too.
+// ReleaseTablets ends the hold, unless the old cluster still runs. An intent replaces that of the restore.
+// Unless it is nil, lastCheck is called with the restored cluster's epoch, and may forbid that too. So does an old cluster that has run on.
 func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent, lastCheck func(epoch uint64) error) error {
 	status, err := ReadStatus(ctx, client)
 	if err != nil {
@@ -83,14 +84,15 @@ func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent, la
 		r.Intent = cmp.Or(intent, r.Intent)
 	}
 	if err := r.CheckOldNodes(ctx, client, status.Cluster); err != nil {
-		return errors.Join(err, client.Call(ctx, http.MethodPost, releasePath, release{Outlived: true}, nil))
+		return errors.Join(err, client.Call(ctx, http.MethodPost, releasePath, release{Outlived: true, RanOn: !errors.Is(err, ErrOutOfReach)}, nil))
 	}
-	if r.Outlived && r.Intent == "" {
-		return errors.New("the old cluster ran on after this restore, or was out of reach, so its later writes and revocations may be missing: restore again, repeat those here and pass --replace, or pass --rehearsal")
-	}
-	if status.TabletsHeld && r.Intent != Rehearse {
+	if status.TabletsHeld && r.Intent != Rehearse && lastCheck != nil {
 		if err := lastCheck(status.Cluster.Epoch); err != nil {
 			return err
+		}
+		if r.RanOn {
+			return errors.New("the old cluster ran on after this restore, so its later writes and revocations may be missing: " +
+				"restore again, repeat those here and pass --replace --accept-outdated-access, or pass --rehearsal")
 		}
 	}
 	return client.Call(ctx, http.MethodPost, releasePath, release{Intent: intent}, nil)
@@ -99,11 +101,15 @@ func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent, la
 func (c *Cluster) releaseTablets(ctx context.Context, r release) error {
 	if r.Outlived {
 		return UpdateJSON(ctx, c, takeoverKey, func(setting *takeoverSetting) error {
-			setting.Outlived = true
+			setting.Outlived, setting.RanOn = true, setting.RanOn || r.RanOn
 			return nil
 		})
 	}
-	replaces := c.Identity().Succession.First != 0 && c.takeoverSetting() == nil // survivors do from the start, and no restore came before them
+	restored := c.takeoverSetting()
+	if r.Intent == "" && restored != nil && restored.Intent == "" && c.TabletsHeld() {
+		return wire.Refuse(wire.CodeImpossible, "say what this restore is for: --replace if the old cluster is to stop for good, or --rehearsal if it is to go on")
+	}
+	replaces := c.Identity().Succession.First != 0 && restored == nil // survivors do from the start, and no restore came before them
 	if r.Intent != "" && (r.Intent != Replace || !replaces) {
 		if err := c.setIntent(ctx, r.Intent); err != nil {
 			return err

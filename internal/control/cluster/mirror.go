@@ -96,7 +96,6 @@ func (c *Cluster) follow(ctx context.Context) error {
 				return err
 			}
 			c.verifier.Confirm(began)
-			c.pulled.Store(&began)
 		}
 		close(this.done)
 

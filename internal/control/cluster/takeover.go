@@ -1,28 +1,19 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/pki"
-	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
-	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
-// A restore must stop the old cluster, and a rehearsal must not. Only the operator knows which it is, and may say so with an Intent.
-// That is demanded unless the old nodes are seen to be down. Then it takes the word of both sides: the restored cluster gives its proof
-// only once it has let the tablets in and gone on with the backups, and the old one heeds that only if it was out of service when
-// the restore was made. See journal/takeover.md.
+// A restore must stop the old cluster, and a rehearsal must not. They have the same commands and files, and a cluster that runs can look
+// like one that is down. So only the operator knows which it is, and no tablet is let in before that has been said. See journal/takeover.md.
 
-const (
-	takeoverKey  = OwnPrefix + "takeover"
-	methodWasOut = "cluster.was-out"
-)
+const takeoverKey = OwnPrefix + "takeover"
 
 // Intent is what a restore is for, if the operator has said.
 type Intent string
@@ -30,7 +21,7 @@ type Intent string
 const (
 	// Rehearse stops no old node, and is final.
 	Rehearse Intent = "rehearse"
-	// Replace stops each, whether or not it was in service.
+	// Replace stops each old node that hears of it.
 	Replace Intent = "replace"
 )
 
@@ -39,28 +30,21 @@ type Restoration struct {
 	Intent Intent `json:"intent,omitempty"`
 	// OldNodes are their addresses for operators.
 	OldNodes []string `json:"old_nodes"`
-	// Undated is set if the epoch is not a time at which the old nodes had to be stopped, so that they cannot go by it.
-	Undated bool `json:"undated,omitempty"`
 	// Outlived is set if they have been seen with a quorum, or have been out of reach, since their revocations were read.
 	Outlived bool `json:"outlived,omitempty"`
+	// RanOn is set in the first of those cases.
+	RanOn bool `json:"ran_on,omitempty"`
 }
 
-// takeoverSetting has the proofs under the operator credential of the restore, since the old nodes know no later one.
+// takeoverSetting has the proof under the operator credential of the restore, since the old nodes know no later one.
 type takeoverSetting struct {
 	Restoration
-	Restored uint64 `json:"restored"`
 	Replaced uint64 `json:"replaced"`
 }
 
-type takeover struct {
-	proof  atomic.Pointer[func() uint64] // worked out when first needed after a change of settings
-	rivals chan uint64                   // epochs that have taken over
-	askOut func(context.Context, uint64) (map[string]bool, []string)
-}
-
-// TakeOver gives a restored cluster the proofs that can stop the old one.
+// TakeOver gives a restored cluster the proof that can stop the old one.
 func (g *Genesis) TakeOver(authority *pki.Authority, r Restoration) {
-	g.Settings[takeoverKey], _ = json.Marshal(takeoverSetting{r, authority.RestoreProof(), authority.ReplaceProof()}) // it always encodes
+	g.Settings[takeoverKey], _ = json.Marshal(takeoverSetting{r, authority.ReplaceProof()}) // it always encodes
 }
 
 // takeoverSetting is nil unless the cluster was restored.
@@ -87,10 +71,9 @@ func InheritedRestoration(settings map[string][]byte) *Restoration {
 	switch setting := decodeTakeover(settings[takeoverKey]); {
 	case setting == nil:
 		return nil
-	case setting.Intent == Replace || setting.Intent == "" && !setting.Outlived && settings[holdKey] == nil: // a release has settled that
+	case setting.Intent != Rehearse && settings[holdKey] == nil: // a release has settled that
 		return &Restoration{Intent: Replace}
 	default:
-		setting.Undated = true
 		return &setting.Restoration
 	}
 }
@@ -114,18 +97,14 @@ func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 
 // Proof returns what shows earlier epochs that this one has taken their place, or 0 if it has not.
 func (c *Cluster) Proof() uint64 {
-	return (*c.takeover.proof.Load())()
+	return (*c.proof.Load())()
 }
 
-func (c *Cluster) forgetProof() { c.takeover.proof.Store(new(sync.OnceValue(c.currentProof))) }
+func (c *Cluster) forgetProof() { c.proof.Store(new(sync.OnceValue(c.currentProof))) }
 
 func (c *Cluster) currentProof() uint64 {
-	proof, succession := c.restoreProof(), c.Identity().Succession
-	// Tablets carry one proof. That of Replace stops the survivors' lost nodes too, and those from before their restore.
-	if succession.First != 0 && (proof == 0 || proof != c.takeoverSetting().Replaced) {
-		return succession.Proof
-	}
-	return proof
+	// Tablets carry one proof. That of a restore stops the survivors' lost nodes too, and those from before their restore.
+	return cmp.Or(c.restoreProof(), c.Identity().Succession.Proof)
 }
 
 func (c *Cluster) restoreProof() uint64 {
@@ -133,18 +112,10 @@ func (c *Cluster) restoreProof() uint64 {
 	if setting == nil || setting.Intent == Rehearse || c.TabletsHeld() {
 		return 0
 	}
-	switch backups := c.backupStatus(); {
-	case setting.Intent == Replace: // the backups cannot go on while the old cluster still adds to them
-		return setting.Replaced
-	case backups != nil && backups.Paused:
-		return 0
-	case setting.Undated && !setting.Outlived:
-		return setting.Replaced
-	}
-	return setting.Restored
+	return setting.Replaced
 }
 
-// HearOfEpoch stops this cluster if a number holds another's Proof. It reports whether this node expects that.
+// HearOfEpoch stops this cluster if a number holds another's Proof. It reports whether it does.
 func (c *Cluster) HearOfEpoch(epoch, number uint64) bool {
 	switch id := c.Identity(); {
 	case id.IsSucceededBy(epoch, number):
@@ -154,45 +125,6 @@ func (c *Cluster) HearOfEpoch(epoch, number uint64) bool {
 	case id.IsReplacedBy(epoch, number):
 		c.end(Ended{By: epoch, Restored: true})
 		return true
-	case id.IsRestoredAs(epoch, number):
-		c.takeover.consider(epoch)
-		return c.yieldsTo(epoch)
 	}
 	return false
-}
-
-func (t *takeover) consider(epoch uint64) {
-	select {
-	case t.rivals <- epoch:
-	default:
-	}
-}
-
-// yieldsTo is for an epoch that is the time of its restore.
-func (c *Cluster) yieldsTo(epoch uint64) bool {
-	return epoch > c.config.IgnoredEpoch && c.service.wasOut(time.UnixMilli(int64(epoch)))
-}
-
-func (c *Cluster) serveTakeover() {
-	c.takeover.askOut = QuickBroadcast(c, methodWasOut, func(_ context.Context, epoch uint64) (bool, error) { return c.yieldsTo(epoch), nil })
-}
-
-func (c *Cluster) yieldToRestores(ctx context.Context) {
-	for live := true; live; live = loops.Sleep(ctx, time.Second) {
-		select {
-		case <-ctx.Done():
-		case epoch := <-c.takeover.rivals:
-			out, silent := c.takeover.askOut(ctx, epoch)
-			view := c.View()
-			most := func(nodes []peer.NodeID) bool {
-				return 2*placement.Count(nodes, func(id peer.NodeID) bool { return out[view.Name(id)] }) > len(nodes)
-			}
-			// Most of the meta shard's nodes are enough to serve some shards. Most of all can tell if those are new.
-			if most(view.Holders(placement.MetaShard)) || most(view.StorageNodes()) {
-				c.end(Ended{By: epoch, Restored: true})
-			} else if len(silent) > 0 && c.yieldsTo(epoch) { // no further tablet may come
-				c.takeover.consider(epoch)
-			}
-		}
-	}
 }

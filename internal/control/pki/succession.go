@@ -54,15 +54,7 @@ func (id *Identity) IsSucceededBy(epoch, number uint64) bool {
 	return id.checkProof(cmp.Or(id.Succession.First, id.Cluster.Epoch), epoch, number)
 }
 
-// RestoreProof is like Succession.Proof, for a restored cluster. It holds against any earlier epoch.
-func (a *Authority) RestoreProof() uint64 {
-	return proof(hashCredential(a.Operator.Current), 0, a.Cluster.Epoch)
-}
-
-// IsRestoredAs reports whether a number holds the RestoreProof of a later epoch.
-func (id *Identity) IsRestoredAs(epoch, number uint64) bool { return id.checkProof(0, epoch, number) }
-
-// ReplaceProof is like RestoreProof, but holds against a cluster that was in service at the time of the restore too.
+// ReplaceProof is like Succession.Proof, for a restored cluster. It holds against any earlier epoch.
 func (a *Authority) ReplaceProof() uint64 {
 	return proof(hashCredential(a.Operator.Current), math.MaxUint64, a.Cluster.Epoch)
 }

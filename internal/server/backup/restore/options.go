@@ -53,8 +53,6 @@ type Options struct {
 	RevokedSum string `json:"revoked_sum,omitempty"`
 	// Evidence is for CheckNoLaterWithdrawal.
 	Evidence Evidence `json:"evidence,omitzero"`
-	// Undated is for cluster.Restoration.
-	Undated bool `json:"undated,omitempty"`
 	// Finished is set once a second run has nothing left to do.
 	Finished bool `json:"finished,omitempty"`
 }

@@ -203,7 +203,6 @@ func (j *Job) settleKeys(fresh bool) (err error) {
 		return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", a.Cluster.Epoch)
 	}
 	a.Cluster.Epoch, a.Copies = cmp.Or(j.Epoch, a.Cluster.Epoch), cmp.Or(j.Copies, a.Copies)
-	j.Undated = j.earlier.Undated || a.Cluster.Epoch > uint64(clock.Now().UnixMilli())
 	return j.enrol()
 }
 
@@ -243,7 +242,11 @@ func (j *Job) finish(ctx context.Context) error {
 		j.Say("Continuous backups are paused. Unless this is a rehearsal, start them again now:\n  grouplog backup start --profile %s", j.authority.ProfilePath())
 	}
 	if j.HoldTablets && (err != nil || status.TabletsHeld) {
-		j.Say("Tablets are held off. Once the office has sent its writes again:\n  grouplog tablets release --profile %s", j.authority.ProfilePath())
+		word := ""
+		if j.survivors == nil && !j.Rehearsal && !j.unrelated() {
+			word = ", run this with --replace, or with --rehearsal if the old cluster is to go on"
+		}
+		j.Say("Tablets are held off. Once the office has sent its writes again%s:\n  grouplog tablets release --profile %s", word, j.authority.ProfilePath())
 	}
 	j.Finished = true
 	return errors.Join(j.save(j.Dir), Tidy(j.Dir), lost)

@@ -42,16 +42,15 @@ func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
 		}
 	}
 	slices.Sort(addresses)
-	r := cluster.Restoration{OldNodes: slices.Compact(addresses), Undated: j.Undated}
+	r := cluster.Restoration{OldNodes: slices.Compact(addresses)}
 	running := r.CheckOldNodes(ctx, admin.ClientOf(j.authority.Profile()), j.authority.Cluster)
-	r.Outlived = running != nil
+	r.Outlived, r.RanOn = running != nil, running != nil && !errors.Is(running, cluster.ErrOutOfReach)
 	genesis.TakeOver(j.authority, r)
-	switch unheld := !j.HoldTablets && !j.KeysOnly; {
-	case unheld && errors.Is(running, cluster.ErrOutOfReach):
+	switch {
+	case j.HoldTablets || j.KeysOnly:
+		return nil
+	case errors.Is(running, cluster.ErrOutOfReach):
 		return fmt.Errorf("leave out --hold-tablets=false, since %w", running)
-	case unheld || running == nil:
-		return running
 	}
-	j.Undated = true // for a later run, should they be stopped by then
-	return nil
+	return running
 }
