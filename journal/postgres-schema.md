@@ -64,6 +64,9 @@ Types that use the customer's functions or types, or whose replica identity has 
 
 The stream knows columns by name. So under `REPLICA IDENTITY FULL`, a key that exchanged its name with another column had that column's values taken for keys. **Wrong guess:** that it was enough to put those names in the fingerprint. The random migrations exchanged them back before the next look, and left drift in two of four seeds. So the fingerprint has the `xmin` of those columns.
 
+A publication that was narrowed and widened again between two looks left no trace but its row's `xmin`, so the fingerprint ends with that. The fingerprints of 0.6.0 are converted, which spares a copy at the upgrade.
+A transaction that wrote while it was narrow is left out even if it commits later. So the copy waits for the table's open writers, as it does for a table that has just joined.
+
 The check that an expression is immutable now runs for every plan, and not only in `init`. It adds a generated column to an empty table.
 **Wrong guess:** that the index which `init` had built would do. From version 17, an index is built without the `search_path`, so a function that calls another by its bare name was refused. Only a run on 18 showed that.
 
@@ -117,6 +120,5 @@ The look at the catalog, once a second, then took 7 ms for each table in a datab
 
 - PostgreSQL refuses to update a published table that has no replica identity. The connector takes such a table out of the publication within seconds, which cannot help a single transaction that drops the key and updates. Setting `REPLICA IDENTITY FULL` everywhere would, at the price of more WAL for ever.
 - Nothing tells of a falsely immutable function that reads the clock, a setting, its type's own tables, or a name that it builds at run time. `check` finds the drift.
-- A publication that is narrowed and widened again between two looks goes unnoticed. Its row's version in the fingerprint would tell, and would have every type copied at the upgrade.
 - The age of a type's wait starts again with the process.
 - A new partition still has its whole type copied.

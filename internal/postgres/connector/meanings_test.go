@@ -125,3 +125,19 @@ IF given = 7 THEN EXECUTE format('INSERT INTO noted VALUES (%L)', given); ELSIF 
 	ana.wantCodes("22P02,22P02,,")
 	s.wantTexts("SELECT s FROM noted ORDER BY s", "legacy", "new")
 }
+
+func TestAPublicationThatWasBrieflyNarrowedLeavesNoRecordStale(t *testing.T) {
+	const narrow, widen = "ALTER PUBLICATION grouplog SET (publish = 'insert');", "ALTER PUBLICATION grouplog SET (publish = 'insert, update, delete, truncate');"
+	s := newSite(t, twoTables, plain("v")).init()
+	s.run()
+	s.sql(narrow + "UPDATE t SET v = 2;" + widen) // no look can fall between the two
+	s.wantSoon(`r/t/1  {"v":2}`)
+
+	// What was written meanwhile is left out too if it commits afterwards, so the copy must wait for that.
+	s.sql(narrow)
+	finish := s.open("UPDATE t SET v = 3")
+	s.sql(widen)
+	s.wantWaiting("open transactions", "t")
+	finish("COMMIT")
+	s.wantSoon(`r/t/1  {"v":3}`)
+}

@@ -84,7 +84,7 @@ func (s *session) whyUnstreamed(name string) string {
 			return fmt.Sprintf("the table %s has yet to be added to the publication %s, for which it must not be locked", m.Name, source.Publication)
 		}
 		if m.Entry != s.state.Bindings[m.Name].Awaited {
-			return fmt.Sprintf("it is waiting for open transactions to end, which wrote to the table %s before that was published", m.Name)
+			return fmt.Sprintf("it is waiting for open transactions to end, which wrote to the table %s before that was published whole", m.Name)
 		}
 	}
 	return ""

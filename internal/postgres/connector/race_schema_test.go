@@ -114,8 +114,10 @@ var migrations = map[string][]migrationStep{
 ALTER TABLE job ALTER m TYPE mood USING (enum_range(NULL::mood))[1 + id % 2]; DROP TYPE old`}},
 	"replace a domain":   {{sql: "DROP DOMAIN label CASCADE; CREATE DOMAIN label AS varchar(9) DEFAULT 'd$n'; ALTER TABLE job ADD l label"}},
 	"change a composite": {{sql: "ALTER TYPE pair ADD ATTRIBUTE b int"}, {sql: "ALTER TYPE pair DROP ATTRIBUTE b"}},
-	"rewrite a table":    {{sql: "VACUUM FULL $t"}},
-	"reload a table":     {{sql: "TRUNCATE note; INSERT INTO note (id, ticket, v) SELECT n, n + $k, $n FROM generate_series(0, 59) n"}},
+	"narrow the publication for a moment": {{sql: `ALTER PUBLICATION grouplog SET (publish = 'insert'); UPDATE $t SET v = -$n;
+ALTER PUBLICATION grouplog SET (publish = 'insert, update, delete, truncate')`}},
+	"rewrite a table": {{sql: "VACUUM FULL $t"}},
+	"reload a table":  {{sql: "TRUNCATE note; INSERT INTO note (id, ticket, v) SELECT n, n + $k, $n FROM generate_series(0, 59) n"}},
 	"lock two tables in turn": {
 		{sql: "BEGIN; LOCK note", mayWait: "note"},
 		{sql: "ALTER TABLE job ADD x int; ALTER TABLE job DROP x; COMMIT"}},

@@ -130,6 +130,9 @@ func (s *session) begin(ctx context.Context) error {
 	for _, note := range s.plan.Notes {
 		s.log.Warn(note)
 	}
+	if s.state.Format < format {
+		s.plan.UpgradeFingerprints(s.state.Copied)
+	}
 	s.state.Format, s.state.Bindings = format, s.plan.Bindings(s.state.Bindings)
 	if err := s.saveState(ctx); err != nil {
 		return err

@@ -305,8 +305,11 @@ func (s *session) preparePublication(ctx context.Context, resync bool) error {
 		}
 	}
 	// From version 18, PostgreSQL refuses to update a table whose replica identity has a generated column that is not published.
+	// Any ALTER of its settings has every type copied.
 	if s.version >= 18_00_00 {
-		if _, err := s.conn.Exec(ctx, "ALTER PUBLICATION "+source.Publication+" SET (publish_generated_columns = stored)"); err != nil {
+		const generated = `DO $$ BEGIN IF (SELECT pubgencols <> 's' FROM pg_publication WHERE pubname = '` + source.Publication + `') THEN
+  ALTER PUBLICATION ` + source.Publication + ` SET (publish_generated_columns = stored); END IF; END $$`
+		if _, err := s.conn.Exec(ctx, generated); err != nil {
 			return err
 		}
 	}

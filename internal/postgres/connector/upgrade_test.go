@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -55,6 +56,9 @@ func takeOverFrom(t *testing.T, release string) {
 		t.Error("a refusal has come again: ", codes)
 	}
 	s.wantTexts("SELECT sum(hours) FROM work_order", "4")
+	if _, since, _ := strings.Cut(s.log.String(), "standing by"); release == "0.6.0" && strings.Contains(since, "copying type=order") {
+		t.Error("the upgrade has copied the orders again")
+	}
 
 	// The backup has the old format, and the verdicts were first given under it.
 	want := s.takeTurns()

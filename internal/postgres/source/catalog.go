@@ -15,8 +15,8 @@ import (
 type Binding struct {
 	OID     uint32           `json:"oid"`
 	Columns map[string]int16 `json:"columns"`
-	// Awaited is the table's entry in the publication, once the transactions that wrote to it before that have ended.
-	Awaited uint32 `json:"awaited,omitempty"`
+	// Awaited is the table's Member.Entry, once the transactions that wrote to it before that have ended.
+	Awaited uint64 `json:"awaited,omitempty"`
 }
 
 // table is what the catalog says of a table.
@@ -33,6 +33,7 @@ type table struct {
 	Mentioned   []uint32  // the tables that those name, but for extensions' own
 	Unique      [][]int16 // the columns of each unique index
 	Narrowed    bool      // the publication leaves out some kind of change
+	Edition     uint32    // the version of the publication's own row, which tells of a narrowing even once that has been undone
 	Filtered    bool      // it leaves out some of this table's rows or columns
 	Member      uint32    // its entry in the publication, or 0
 	Full        bool      // it has REPLICA IDENTITY FULL
@@ -76,6 +77,7 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
   'Definitions', definitions.sum, 'Mentioned', definitions.tables, 'Full', c.relreplident = 'f',
   'Unique', (SELECT json_agg((indkey::int2[])[:indnkeyatts - 1] ORDER BY indkey::text) FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisvalid),
   'Narrowed', (SELECT NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate) OR pubviaroot FROM pg_publication WHERE pubname = $3),
+  'Edition', (SELECT xmin::text::int8 FROM pg_publication WHERE pubname = $3),
   'Filtered', (SELECT coalesce(to_jsonb(r)->>'prqual', to_jsonb(r)->>'prattrs') IS NOT NULL -- version 14 has neither
     FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
   'Member', (SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),

@@ -86,7 +86,16 @@ func (t *Type) fingerprint() string {
 			fmt.Fprintln(sum, "respelled")
 		}
 	}
-	return fmt.Sprintf("%x", sum.Sum(nil)[:16])
+	return fmt.Sprintf("%x-%d", sum.Sum(nil)[:16], t.table.Edition)
+}
+
+// UpgradeFingerprints converts those of format 2, which lack the publication's edition.
+func (p *Plan) UpgradeFingerprints(byType map[string]string) {
+	for _, t := range p.Types {
+		if earlier, _, found := strings.Cut(t.Fingerprint, "-"); found && byType[t.Name] == earlier {
+			byType[t.Name] = t.Fingerprint
+		}
+	}
 }
 
 // shape changes when the table's rows may have changed without a word in the stream.

@@ -12,14 +12,18 @@ const Publication = "grouplog"
 // Member is a table of the plan, as the publication has it.
 type Member struct {
 	Name      string   // in the mapping
-	Entry     uint32   // its entry in the publication, or 0
+	Entry     uint64   // changes when the publication may have left out some of its changes, and is 0 if it is not in that
 	Relations []uint32 // itself, or its partitions
 }
 
 // Members lists the tables from which the type is read.
 func (t *Type) Members() (members []Member) {
 	for _, table := range t.tables() {
-		members = append(members, Member{table.mapped, table.Member, table.watch(nil).Relations})
+		m := Member{Name: table.mapped, Relations: table.watch(nil).Relations}
+		if table.Member != 0 {
+			m.Entry = uint64(table.Edition)<<32 | uint64(table.Member)
+		}
+		members = append(members, m)
 	}
 	return members
 }
