@@ -94,6 +94,9 @@ The setting alone left the trap open: `init` took the old configuration, and `ch
 | Always refuse it | A connector that is at work could not be resynced after a failover until every app had other needs. And behind a table of assignments, one crew for each order may be the office's rule, which the case `second-crew-never-gets-shared-order` takes for granted |
 | **`init` refuses a new or changed one if the parent is published, and all others get a note** | Chosen. The case `shared-customer-leaves-first-crew` so stops at `init` as it is written, and passes with a `place` |
 
+That left the row going to the lowest of its places, so a second crew could take it from the first. It now stays where `grouplog.placement` has it while any parent gives that place, and `resync` learns the place from the cluster.
+No tablet then loses a row that it should have. The second crew's copy is refused and named, like any row that cannot be published. Withdrawing the row from both crews would be as honest, and would help nobody.
+
 ## A function that reads a table
 
 | Option | |

@@ -194,7 +194,7 @@ func (k *checking) listExpected(ctx context.Context, typ string) (map[string]uin
 			for _, row := range rows {
 				for _, r := range row.Records {
 					hash := hashOf(&row, &r)
-					sums[r.Region], records = sums[r.Region]+hash, append(records, listedRecord{r.Region, row.ID, hash})
+					sums[r.Region], records = sums[r.Region]+hash, append(records, listedRecord{region: r.Region, id: row.ID, hash: hash})
 				}
 			}
 			k.Records += int64(len(records))
@@ -257,7 +257,7 @@ func (k *checking) lookAgain(ctx context.Context, refs []source.Ref) error {
 		drift = nil
 		for i, r := range suspects {
 			if before[i] == after[i] && found[i] != after[i].hash && (look == 0 || found[i] == r.hash) {
-				still, drift = append(still, listedRecord{r.region, r.id, found[i]}), append(drift, Difference{typ, r.region, r.id, kindOf(after[i].hash, found[i])})
+				still, drift = append(still, listedRecord{region: r.region, id: r.id, hash: found[i]}), append(drift, Difference{typ, r.region, r.id, kindOf(after[i].hash, found[i])})
 			}
 		}
 		suspects = still

@@ -279,7 +279,11 @@ func (s *session) survey(ctx context.Context, typ string) error {
 	return s.eachRecord(ctx, tables, func(records []listedRecord) error {
 		var found placementList
 		for _, r := range records {
-			found.add(source.Ref{Type: typ, ID: r.id}, placement{region: r.region})
+			p := placement{region: r.region}
+			if t := s.plan.Type(typ); t != nil && t.Follows {
+				p.stamp = source.PlaceStamp(r.place)
+			}
+			found.add(source.Ref{Type: typ, ID: r.id}, p)
 		}
 		var batch pgx.Batch
 		found.queue(&batch, ensurePlacements)

@@ -30,6 +30,7 @@ func inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) 
 type listedRecord struct {
 	region, id string
 	hash       uint64
+	place      string // only from a listing
 }
 
 // eachRecord visits the records of many tables, some thousands at a time. visit may use the session's connection.
@@ -44,7 +45,7 @@ func (s *session) eachRecord(ctx context.Context, tables []record.Table, visit f
 			return s.eachPage(ctx, tables[i], func(records []office.Record) error {
 				page := make([]listedRecord, len(records))
 				for j, r := range records {
-					page[j] = listedRecord{tables[i].Region, r.ID, uint64(r.Hash)}
+					page[j] = listedRecord{tables[i].Region, r.ID, uint64(r.Hash), r.Place}
 				}
 				pages <- page
 				return nil

@@ -149,9 +149,12 @@ func (s *session) ship(ctx context.Context, rows []source.Row) error {
 		}
 		for j := range row.Records {
 			r := &row.Records[j]
+			at := slices.IndexFunc(had, func(p placement) bool { return p.region == r.Region })
+			if at >= 0 {
+				r.StayAt(had[at].stamp)
+			}
 			put := edit{Edit: row.Put(r), region: r.Region, size: r.Size()}
 			edits, f.puts, f.size = append(edits, put), f.puts+1, f.size+put.size
-			at := slices.IndexFunc(had, func(p placement) bool { return p.region == r.Region })
 			if at < 0 {
 				added.add(row.Ref, placement{r.Region, r.Stamp})
 				continue

@@ -43,3 +43,25 @@ func TestInitRefusesARowThatOnlyOneOfItsCrewsWouldGet(t *testing.T) {
 		t.Error("the notes are ", notes)
 	}
 }
+
+func TestASecondCrewDoesNotTakeASharedRowFromTheFirst(t *testing.T) {
+	// The jobs only route their customers, as a table of assignments does.
+	s := newSite(t, sharedCustomers, jobsWith("region = \"'r'\"\nplace = 'crew'", "")).init()
+	const atRed = `r/customer/7 red {"id":7}`
+	r := s.run()
+	s.sql("INSERT INTO job VALUES (2, 'yellow', 7), (3, 'blue', 7), (4, 'amber', 7)")
+	s.want(atRed)
+	if report := s.check(); report.BadRows != 1 || len(report.Drift) > 0 {
+		t.Errorf("%+v", report)
+	}
+	s.sql("VACUUM FULL customer")
+	s.wantSoon(atRed)
+	r.stop()
+	s.sql("TRUNCATE grouplog.placement") // as in a database from before the row was published
+	s.resync()
+	s.run()
+	s.want(atRed)
+	s.sql("DELETE FROM job WHERE crew IN ('red', 'amber', 'blue')")
+	s.want(`r/customer/7 yellow {"id":7}`)
+	s.wantTexts("SELECT id FROM grouplog.bad_row")
+}

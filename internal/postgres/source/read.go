@@ -45,7 +45,27 @@ type Record struct {
 	// Stamp changes with all that a parent row decides about the record, apart from its region. It is 0 for a type that follows none.
 	Stamp int64
 
-	node *node
+	node   *node
+	rivals []string // the other places that its parents give it
+}
+
+// The lowest bits of a stamp, less the hash of the place, tell the section. Format 2 had its number in the plan, and a survey has none.
+const sectionShift, sectionBits = 16, 32
+
+// PlaceStamp is the Stamp of a record at this place, from a section that is not known.
+func PlaceStamp(place string) int64 { return int64(xxhash.Sum64String(place)) }
+
+func (r *Record) moveTo(place string) {
+	r.Place, r.Stamp = place, r.Stamp-PlaceStamp(r.Place)+PlaceStamp(place)
+}
+
+// StayAt keeps a record that has several places at the one that has this stamp, so that a second crew does not take it from the first.
+func (r *Record) StayAt(stamp int64) {
+	for _, place := range r.rivals {
+		if uint64(stamp-PlaceStamp(place))>>sectionBits == 0 {
+			r.moveTo(place)
+		}
+	}
 }
 
 // Put returns the edit that publishes one of the row's records.
@@ -255,7 +275,7 @@ func (r *reading) add(row *Row, t *Type, add Record, values [][]byte) {
 		return
 	}
 	if t.Follows {
-		add.Stamp = int64(xxhash.Sum64String(add.Place)) + int64(add.node.number)
+		add.Stamp = PlaceStamp(add.Place) + int64(1+slices.Index(t.nodes, add.node))<<sectionShift
 	}
 	if err := errors.Join(record.CheckName("region", add.Region), record.CheckName("id", row.ID)); err != nil {
 		row.Problem = err.Error()
@@ -270,10 +290,10 @@ func (r *reading) add(row *Row, t *Type, add Record, values [][]byte) {
 	case row.Records[at].node != add.node: // either choice could show one audience the other's columns
 		row.Problem = fmt.Sprintf("two sections of the configuration put it in the region %q", add.Region)
 	case add.Place != row.Records[at].Place:
-		row.crowded = fmt.Sprintf("its parents give it several places in the region %q, and it is only at the first: give its section a `place` that the crews share", add.Region)
-		if add.Place < row.Records[at].Place {
-			row.Records[at] = add
-		}
+		row.crowded = fmt.Sprintf("its parents give it several places in the region %q, and only the crew that had it first has it: give its section a `place` that the crews share", add.Region)
+		kept := &row.Records[at]
+		kept.rivals = append(kept.rivals, max(add.Place, kept.Place))
+		kept.moveTo(min(add.Place, kept.Place))
 	}
 }
 
