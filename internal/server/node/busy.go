@@ -17,7 +17,7 @@ type busyMeter struct {
 // coreTimes are the seconds of the cores that the process may run on.
 type coreTimes struct{ idle, total float64 }
 
-func newBusyMeter() *busyMeter { return &busyMeter{clock.Now(), cpuTime(), readCoreTimes()} }
+func newBusyMeter() *busyMeter { return &busyMeter{clock.Now(), cores.Used(), readCoreTimes()} }
 
 // read returns share, plus one for each 100 ms that requests have queued for a core. The share alone cannot tell a machine
 // that just keeps up from one that is far behind: both read about 0.9.
@@ -35,7 +35,7 @@ func (m *busyMeter) read() float64 {
 func (m *busyMeter) share() float64 {
 	const idle = 0.03 // of one core. Reading the cores' times would be much of such a node's work
 	before := *m
-	m.at, m.used = clock.Now(), cpuTime()
+	m.at, m.used = clock.Now(), cores.Used()
 	used := float64(m.used-before.used) / float64(m.at.Sub(before.at))
 	share := used / float64(cores.All)
 	if used < idle {

@@ -1,0 +1,130 @@
+package priority
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/cores"
+)
+
+// shares are the parts of the process's CPU time that the lower classes get however busy it is. A storm's backlogs need about a tenth at its peak.
+var shares = [...]float64{Backlog: 1.0 / 5, Bulk: 1.0 / 16}
+
+const (
+	// The shares are of at least a quarter of a core, also where other processes leave this one none.
+	leastCores = 0.25
+	// credit is how long a class may save up its share. A busy runtime wakes the dispatcher only every few tens of milliseconds.
+	credit = 40 * time.Millisecond
+)
+
+// Scheduler gives one node's slices their turns.
+type Scheduler struct {
+	cores int
+	spent func() time.Duration // the CPU time that the shares are of
+	idle  func() bool          // waits for a moment, and reports whether a core then has nothing else to do
+
+	mu          sync.Mutex
+	queues      [len(shares)]queue
+	dispatching bool
+}
+
+// A queue is one class's waiting slices, oldest work first.
+type queue struct {
+	waiting []*slice
+	due     time.Duration // what spent will be once its share has paid for the slices so far
+}
+
+type slice struct {
+	since time.Time
+	cost  time.Duration
+	turn  chan struct{}
+}
+
+// NewScheduler returns a node's scheduler.
+func NewScheduler() *Scheduler {
+	began := clock.Now()
+	spent := func() time.Duration { return cores.Used() + time.Duration(leastCores*float64(clock.Since(began))) }
+	return &Scheduler{cores: cores.All, spent: spent, idle: new(probe).idle}
+}
+
+// dispatchers counts the process's schedulers that have slices waiting.
+var dispatchers atomic.Int32
+
+// Waiting reports whether any of the process's slices waits for its turn.
+func Waiting() bool { return dispatchers.Load() > 0 }
+
+func (s *Scheduler) await(ctx context.Context, w work, cost time.Duration) error {
+	q, waiter := &s.queues[w.class], &slice{w.since, cost, make(chan struct{})}
+	s.mu.Lock()
+	at, _ := slices.BinarySearchFunc(q.waiting, w.since, func(other *slice, since time.Time) int {
+		if other.since.After(since) {
+			return 1
+		}
+		return -1
+	})
+	q.waiting = slices.Insert(q.waiting, at, waiter)
+	if !s.dispatching {
+		s.dispatching = true
+		go s.dispatch()
+	}
+	s.mu.Unlock()
+	select {
+	case <-waiter.turn:
+		return nil
+	case <-ctx.Done():
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at = slices.Index(q.waiting, waiter)
+	if at < 0 {
+		return nil // its turn has come meanwhile, and has been counted
+	}
+	q.waiting = slices.Delete(q.waiting, at, at+1)
+	return ctx.Err()
+}
+
+// dispatch ends once nothing waits. It need not learn when a slice has ended: while slices run on all cores, none is idle.
+// So one that waits for the disk or for a lock leaves its core to the next.
+func (s *Scheduler) dispatch() {
+	dispatchers.Add(1)
+	defer dispatchers.Add(-1)
+	for idle := false; s.release(idle); {
+		idle = s.idle()
+	}
+}
+
+// release starts the slices that their classes' shares pay for, or else the most urgent one if a core is idle. It reports whether any are left.
+func (s *Scheduler) release(idle bool) bool {
+	now := s.spent()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for class := Backlog; class <= Bulk; class++ {
+		for q := &s.queues[class]; len(q.waiting) > 0 && q.due < now; idle = false {
+			s.startLocked(class, now)
+		}
+	}
+	s.dispatching = false
+	for class := Backlog; class <= Bulk; class++ {
+		q := &s.queues[class]
+		if idle && len(q.waiting) > 0 {
+			s.startLocked(class, now)
+			idle = false
+		}
+		s.dispatching = s.dispatching || len(q.waiting) > 0
+	}
+	return s.dispatching
+}
+
+// startLocked counts a slice against its class's share. What a class has had of idle cores before is no debt.
+func (s *Scheduler) startLocked(class Class, now time.Duration) {
+	q := &s.queues[class]
+	first := q.waiting[0]
+	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	saved := min(max(now-q.due, 0), credit*time.Duration(s.cores))
+	q.due = now - saved + time.Duration(float64(first.cost)/shares[class])
+	close(first.turn)
+}
