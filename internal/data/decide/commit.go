@@ -2,7 +2,9 @@ package decide
 
 import (
 	"context"
+	"time"
 
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -67,6 +69,9 @@ func (d *Decider) CommitAfter(ctx context.Context, uploads []*Upload, decide Dec
 	for _, u := range uploads {
 		u.records = records
 	}
+	if err := priority.Yield(ctx, costOf(uploads)); err != nil {
+		return nil, err
+	}
 	d.Prefetch(uploads)
 	if err := step(); err != nil {
 		return nil, err
@@ -95,6 +100,15 @@ func (d *Decider) CommitAfter(ctx context.Context, uploads []*Upload, decide Dec
 	}
 }
 
+// costOf returns about how long it takes to read uploads' records ahead, or to decide them.
+func costOf(uploads []*Upload) (cost time.Duration) {
+	const perEdit = 15 * time.Microsecond
+	for _, u := range uploads {
+		cost += time.Duration(len(u.edits)) * perEdit
+	}
+	return cost
+}
+
 // Adds is Job.Adds for uploads that commit together. A verdict without edits only drops a conflict or a refused call, and frees space.
 func Adds(uploads []*Upload) bool {
 	u := uploads[0]
@@ -103,7 +117,7 @@ func Adds(uploads []*Upload) bool {
 
 // commitEntry returns the receipts that one entry gives, and the upload after them if that needs another entry.
 func (d *Decider) commitEntry(ctx context.Context, uploads []*Upload, decide Decide) (receipts []*pb.Receipt, unfinished *Upload, _ error) {
-	err := d.Do(ctx, Job{Region: uploads[0].Upload.Region, Alone: uploads[0].Alone, Adds: Adds(uploads), Decide: func(b *Batch) error {
+	err := d.Do(ctx, Job{Region: uploads[0].Upload.Region, Alone: uploads[0].Alone, Adds: Adds(uploads), Cost: costOf(uploads), Decide: func(b *Batch) error {
 		receipts, unfinished = receipts[:0], nil
 		for _, u := range uploads { // this batch may end before it comes to them
 			u.forgetBatch()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -21,11 +22,7 @@ import (
 
 const (
 	maxBatchBytes = 8 << 20
-	// A region's jobs past this much in a batch wait for the next, so that a storm does not hold up the regions beside it.
-	regionShareBytes = 2 << 20
-	// Likewise past this much time, if another region is waiting. Small patches take long for their bytes.
-	regionShareTime = 10 * time.Millisecond
-	maxAttempts     = 5
+	maxAttempts   = 5
 )
 
 // ErrOvertaken means that the shard kept changing under the decision, and nothing was written.
@@ -110,6 +107,8 @@ type Job struct {
 	Adds bool
 	// After is a position that the job's own must be above, while revisions are positions.
 	After record.Position
+	// Cost is about how long Decide takes. It counts only if the caller's context is not interactive.
+	Cost time.Duration
 	// Decide writes its outcome to the batch. It may be called again with a new batch, and then starts afresh.
 	// It may refuse with a *wire.Refusal, before it has written anything. Other errors fail the whole batch.
 	Decide func(*Batch) error
@@ -118,6 +117,7 @@ type Job struct {
 type job struct {
 	Job
 	ctx     context.Context
+	class   priority.Class
 	came    time.Time
 	refusal error
 	done    chan error // errYourTurn, or the result
@@ -136,7 +136,7 @@ func (l *Leader) Decider(shard *store.Shard, propose Propose) *Decider {
 // Do returns once the job's outcome is committed. A refusal, too, is only returned after a commit has shown that this node's state was current.
 // A job whose ctx has ended is dropped, unless it is already under way.
 func (d *Decider) Do(ctx context.Context, work Job) error {
-	j := &job{Job: work, ctx: ctx, came: clock.Now(), done: make(chan error, 1)}
+	j := &job{Job: work, ctx: ctx, class: priority.Of(ctx), came: clock.Now(), done: make(chan error, 1)}
 	for range maxAttempts {
 		err := d.await(j)
 		if err != errNoRange {
@@ -219,7 +219,7 @@ func (d *Decider) attempt(jobs *[]*job) (taken, left []*job, _ error) {
 			return *jobs, nil, err
 		}
 		taken, left, lacking, err := d.decide(b, *jobs)
-		if err == nil && len(lacking) == 0 {
+		if err == nil && len(lacking) == 0 && len(taken) > 0 {
 			err = d.commit(b, ahead)
 		}
 		if err != nil || len(lacking) == 0 {
@@ -252,26 +252,11 @@ func (d *Decider) begin(known revisions, ahead revisionRange, jobs []*job) (*Bat
 	return b, nil
 }
 
-// share is what a region has had of a batch.
-type share struct {
-	bytes int
-	time  time.Duration
-}
-
-// othersWait reports whether a job of another region is in this batch or waiting for the next.
-func (d *Decider) othersWait(region string, jobs []*job) bool {
-	other := func(j *job) bool { return j.Region != region }
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.ContainsFunc(jobs, other) || slices.ContainsFunc(d.queue, other)
-}
-
 func (d *Decider) decide(b *Batch, jobs []*job) (taken, left, lacking []*job, err error) {
-	shares, full := map[string]share{}, false
+	shares, full := d.newShares(jobs), false
 	for i, j := range jobs {
-		had := shares[j.Region]
-		full = full || j.Alone && i > 0
-		if full || had.bytes > regionShareBytes || had.time > regionShareTime && d.othersWait(j.Region, jobs) {
+		full = full || j.Alone && len(taken) > 0
+		if full || !shares.admit(j) {
 			left = append(left, j)
 			continue
 		}
@@ -290,10 +275,11 @@ func (d *Decider) decide(b *Batch, jobs []*job) (taken, left, lacking []*job, er
 			if _, refused := errors.AsType[*wire.Refusal](j.refusal); j.refusal != nil && !refused {
 				return taken, append(left, jobs[i+1:]...), nil, j.refusal
 			}
-			shares[j.Region] = share{had.bytes + b.size() - before, had.time + clock.Since(began)}
+			shares.count(j, b.size()-before, clock.Since(began))
 		}
 		full = j.Alone || b.Full()
 	}
+	shares.reorder(left)
 	return taken, left, lacking, nil
 }
 
