@@ -1023,6 +1023,7 @@ func (x *Submission) GetRetryFor() string {
 type UploadCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submissions   []*Submission          `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Priority      uint32                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"` // a priority.Class
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1063,13 @@ func (x *UploadCall) GetSubmissions() []*Submission {
 		return x.Submissions
 	}
 	return nil
+}
+
+func (x *UploadCall) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 type UploadReply struct {
@@ -1283,9 +1291,10 @@ type TablesCall struct {
 	OnlyChanges   bool                   `protobuf:"varint,5,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // say nothing of a table that has no part
 	MustResume    bool                   `protobuf:"varint,6,opt,name=must_resume,json=mustResume,proto3" json:"must_resume,omitempty"`    // fail unless the staged snapshots can be continued
 	Live          bool                   `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`
-	Applied       uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"` // if set, a Raft index that holds all that the device must see, so that no barrier is needed
-	Limit         uint64                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`     // if set, a larger reply is not wanted: send only its header
-	Etag          bool                   `protobuf:"varint,10,opt,name=etag,proto3" json:"etag,omitempty"`      // the caller will cache the reply to this one table
+	Applied       uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`              // if set, a Raft index that holds all that the device must see, so that no barrier is needed
+	Limit         uint64                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`                  // if set, a larger reply is not wanted: send only its header
+	Etag          bool                   `protobuf:"varint,10,opt,name=etag,proto3" json:"etag,omitempty"`                   // the caller will cache the reply to this one table
+	NoBulk        bool                   `protobuf:"varint,11,opt,name=no_bulk,json=noBulk,proto3" json:"no_bulk,omitempty"` // the caller has no stream to spare for a bulk download, so refuse one before it waits
 	Encoding      *Encoding              `protobuf:"bytes,16,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1391,6 +1400,13 @@ func (x *TablesCall) GetEtag() bool {
 	return false
 }
 
+func (x *TablesCall) GetNoBulk() bool {
+	if x != nil {
+		return x.NoBulk
+	}
+	return false
+}
+
 func (x *TablesCall) GetEncoding() *Encoding {
 	if x != nil {
 		return x.Encoding
@@ -1402,10 +1418,11 @@ type TablesHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotBytes uint64                 `protobuf:"varint,1,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	LogBytes      uint64                 `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	Next          []*TableRequest        `protobuf:"bytes,3,rep,name=next,proto3" json:"next,omitempty"`       // in a live call: what the device will hold afterwards
-	Refused       []*TableEnd            `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"` // copies of the frames that refuse a table
-	Etag          uint64                 `protobuf:"varint,5,opt,name=etag,proto3" json:"etag,omitempty"`      // of the table that the reply was planned from, if asked for and known
-	Erased        *Erased                `protobuf:"bytes,6,opt,name=erased,proto3" json:"erased,omitempty"`   // with etag: what that replica had let go of
+	Next          []*TableRequest        `protobuf:"bytes,3,rep,name=next,proto3" json:"next,omitempty"`          // in a live call: what the device will hold afterwards
+	Refused       []*TableEnd            `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`    // copies of the frames that refuse a table
+	Etag          uint64                 `protobuf:"varint,5,opt,name=etag,proto3" json:"etag,omitempty"`         // of the table that the reply was planned from, if asked for and known
+	Erased        *Erased                `protobuf:"bytes,6,opt,name=erased,proto3" json:"erased,omitempty"`      // with etag: what that replica had let go of
+	Priority      uint32                 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"` // the priority.Class to send it in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1497,13 @@ func (x *TablesHeader) GetErased() *Erased {
 		return x.Erased
 	}
 	return nil
+}
+
+func (x *TablesHeader) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 // Erased is how much of a table's past is no longer sent. That changes a reply's bytes, and not the table's ETag.
@@ -2282,10 +2306,11 @@ const file_store_proto_rawDesc = "" +
 	"readScopes\x12\x1b\n" +
 	"\tretry_for\x18) \x01(\tR\bretryForJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"G\n" +
+	"\x10\v\"c\n" +
 	"\n" +
 	"UploadCall\x129\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\x17.grouplog.v1.SubmissionR\vsubmissions\"Y\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\x17.grouplog.v1.SubmissionR\vsubmissions\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\rR\bpriority\"Y\n" +
 	"\vUploadReply\x120\n" +
 	"\breceipts\x18\x01 \x03(\v2\x14.grouplog.v1.ReceiptR\breceipts\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\"?\n" +
@@ -2298,7 +2323,7 @@ const file_store_proto_rawDesc = "" +
 	"keep_bytes\x18\x02 \x01(\x04R\tkeepBytes\x12\x10\n" +
 	"\x03all\x18\x03 \x01(\bR\x03all\"%\n" +
 	"\tTrimReply\x12\x18\n" +
-	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\xdd\x02\n" +
+	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\xf6\x02\n" +
 	"\n" +
 	"TablesCall\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
@@ -2313,15 +2338,17 @@ const file_store_proto_rawDesc = "" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05limit\x18\t \x01(\x04R\x05limit\x12\x12\n" +
 	"\x04etag\x18\n" +
-	" \x01(\bR\x04etag\x121\n" +
-	"\bencoding\x18\x10 \x01(\v2\x15.grouplog.v1.EncodingR\bencoding\"\xf3\x01\n" +
+	" \x01(\bR\x04etag\x12\x17\n" +
+	"\ano_bulk\x18\v \x01(\bR\x06noBulk\x121\n" +
+	"\bencoding\x18\x10 \x01(\v2\x15.grouplog.v1.EncodingR\bencoding\"\x8f\x02\n" +
 	"\fTablesHeader\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12-\n" +
 	"\x04next\x18\x03 \x03(\v2\x19.grouplog.v1.TableRequestR\x04next\x12/\n" +
 	"\arefused\x18\x04 \x03(\v2\x15.grouplog.v1.TableEndR\arefused\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\x04R\x04etag\x12+\n" +
-	"\x06erased\x18\x06 \x01(\v2\x13.grouplog.v1.ErasedR\x06erased\"<\n" +
+	"\x06erased\x18\x06 \x01(\v2\x13.grouplog.v1.ErasedR\x06erased\x12\x1a\n" +
+	"\bpriority\x18\a \x01(\rR\bpriority\"<\n" +
 	"\x06Erased\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06models\x18\x02 \x01(\rR\x06models\"\x87\x01\n" +

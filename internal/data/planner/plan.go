@@ -21,6 +21,8 @@ type Options struct {
 	Encoding *pb.Encoding
 	// Build runs a compaction, within whatever budget the node has for them.
 	Build func(ctx context.Context, compact func() error) error
+	// LeaveBulk has New fail with ErrBulk, before it has done any work, if the reply is a bulk download.
+	LeaveBulk bool
 }
 
 // Plan is the reply to one table's request, at one position.
@@ -83,11 +85,14 @@ func (p *Plan) plan() error {
 	if err != nil {
 		return err
 	}
+	p.needed = neededGroups(p.table, p.request.Needs)
+	if p.options.LeaveBulk && p.startsOver() {
+		return ErrBulk
+	}
 	p.successors, err = p.shard.SuccessorsFor(p.request, p.position, clock.Now())
 	if err != nil {
 		return err
 	}
-	p.needed = neededGroups(p.table, p.request.Needs)
 	p.units = make([]unit, 0, min(len(p.needed), partsAtOnce))
 	var lacking []*store.Group
 	for _, g := range p.needed {

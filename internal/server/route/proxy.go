@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -21,16 +22,20 @@ type peerAnswer struct {
 	release func()
 	frames  *bufio.Reader
 	header  pb.TablesHeader
+	ctx     context.Context // with the class to send it in
 }
 
 func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesCall) (*peerAnswer, error) {
-	request, err := proto.Marshal(call)
-	if err != nil {
-		return nil, err
-	}
-	release, mayBeLarge := r.streams.take(node, len(r.cluster.View().Nodes))
+	release, room := r.streams.take(node, len(r.cluster.View().Nodes))
 	if release == nil {
 		return nil, errNoStream
+	}
+	call.NoBulk = room < roomForBulk
+	request, err := proto.Marshal(call)
+	call.NoBulk = false
+	if err != nil {
+		release()
+		return nil, err
 	}
 	stream, err := r.transport.Stream(ctx, node, tablesMethod, request)
 	if err != nil {
@@ -42,13 +47,14 @@ func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesC
 	if err == nil {
 		err = proto.Unmarshal(payload, &a.header)
 	}
-	if snapshots, log := a.Size(); err == nil && !mayBeLarge && snapshots+log > smallAnswer && !exceedsLimit(call, a) {
+	if snapshots, log := a.Size(); err == nil && room < roomForLarge && snapshots+log > smallAnswer && !exceedsLimit(call, a) {
 		err = errNoLargeStream
 	}
 	if err != nil {
 		_ = a.Close()
 		return nil, err
 	}
+	a.ctx = r.Scheduler.With(ctx, priority.Class(a.header.Priority))
 	if exceedsLimit(call, a) {
 		_, _ = a.frames.Peek(1) // finding the stream's end keeps its connection
 	}
@@ -67,8 +73,10 @@ func (a *peerAnswer) Size() (snapshots, log uint64) { return a.header.SnapshotBy
 func (a *peerAnswer) Refused() []*pb.TableEnd { return a.header.Refused }
 
 func (a *peerAnswer) Write(w *bufio.Writer) error {
-	_, err := w.ReadFrom(a.frames)
-	return err
+	return sendInSlices(a.ctx, w, func(w *bufio.Writer) error {
+		_, err := w.ReadFrom(a.frames)
+		return err
+	})
 }
 
 func exceedsLimit(call *pb.TablesCall, answer Answer) bool {
@@ -97,7 +105,7 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	}
 	out := wire.BorrowWriter(w)
 	defer wire.ReturnWriter(out)
-	header := &pb.TablesHeader{Refused: answer.Refused(), Etag: etag, Erased: erased}
+	header := &pb.TablesHeader{Refused: answer.Refused(), Etag: etag, Erased: erased, Priority: uint32(priority.Of(answer.ctx))}
 	header.SnapshotBytes, header.LogBytes = answer.Size()
 	if call.Live {
 		header.Next = answer.Next()

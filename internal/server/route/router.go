@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/grouplog/grouplog/internal/base/cores"
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -55,6 +56,8 @@ type Router struct {
 	HasRead func(ctx context.Context, subject, region string) (bool, error)
 	// Staged, likewise, returns the content that a writer has sent ahead of an upload.
 	Staged func(ctx context.Context, writer, hash string, size int64) ([]byte, error)
+	// Scheduler orders the node's work for its cores.
+	Scheduler *priority.Scheduler
 
 	gate      cores.Gate // for peers' calls, which so need not queue behind requests that have yet to begin
 	cluster   *cluster.Cluster
@@ -65,6 +68,7 @@ type Router struct {
 	budgets   *admission.Control
 
 	builds    *semaphore.Weighted
+	bulkPlans *semaphore.Weighted
 	staged    *semaphore.Weighted
 	redeeming *semaphore.Weighted
 	streams   streamCount
@@ -90,7 +94,10 @@ type Local struct {
 // New returns a router. Call it before the transport starts.
 func New(config Config) *Router {
 	r := &Router{cluster: config.Cluster, host: config.Host, transport: config.Transport, store: config.Store, leader: config.Leader, budgets: config.Budgets, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
-	// Compactions for devices may use half the cores, so that those who only catch up never wait behind them.
+	r.Scheduler = priority.NewScheduler()
+	// Twice the cores, since a plan also waits for the disk and for others' builds.
+	r.bulkPlans = semaphore.NewWeighted(int64(2 * r.store.Parallelism()))
+	// Compactions for other devices may use half the cores, so that those who only catch up never wait behind them.
 	r.builds = semaphore.NewWeighted(int64(max(r.store.Parallelism()/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)
 	r.upload.Repeatable = sequenced

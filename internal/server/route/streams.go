@@ -7,8 +7,12 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
-// smallAnswer is the size up to which an answer may use the last quarter of the streams, so that downloads do not starve reconnects.
-const smallAnswer = 32 << 10
+// Downloads must not starve reconnects. So an answer over smallAnswer leaves roomForLarge of the streams to others.
+// A bulk download leaves roomForBulk, since it keeps its stream while it waits for the holder's cores.
+const (
+	smallAnswer               = 32 << 10
+	roomForLarge, roomForBulk = 1.0 / 4, 1.0 / 2
+)
 
 var (
 	errNoStream = &wire.Refusal{Code: wire.CodeOverloaded, Message: "this node is passing on all the requests that it can", RetryAfterMS: 1000}
@@ -25,18 +29,18 @@ type streamCount struct {
 	open map[peer.NodeID]int
 }
 
-// take counts a stream until release is first called, and reports whether its answer may be a large one. release is nil if there is no room.
-func (s *streamCount) take(node peer.NodeID, nodes int) (release func(), mayBeLarge bool) {
+// take counts a stream until release is first called, and returns the part of the peer's streams that is then left. release is nil if there is no room.
+func (s *streamCount) take(node peer.NodeID, nodes int) (release func(), room float64) {
 	share := max(s.size/max(nodes-1, 1), 16)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open[node] >= share {
-		return nil, false
+		return nil, 0
 	}
 	s.open[node]++
 	return sync.OnceFunc(func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.open[node]--
-	}), s.open[node] <= share*3/4
+	}), float64(share-s.open[node]) / float64(share)
 }

@@ -11,16 +11,16 @@ func TestStreamsAreBoundedAndSomeAreKeptForSmallAnswers(t *testing.T) {
 	var last func()
 	taken := map[bool]int{}
 	for range 100 {
-		if release, mayBeLarge := streams.take(2, 5); release != nil {
+		if release, room := streams.take(2, 5); release != nil {
 			last = release
-			taken[mayBeLarge]++
+			taken[room >= roomForLarge]++
 		}
 	}
 	last()
 	last()
 	one, _ := streams.take(2, 5)
 	two, _ := streams.take(2, 5)
-	if _, other := streams.take(3, 5); taken[true] != 30 || taken[false] != 10 || one == nil || two != nil || !other {
+	if _, other := streams.take(3, 5); taken[true] != 30 || taken[false] != 10 || one == nil || two != nil || other < roomForLarge {
 		t.Errorf("took %v; after one release %v and %v more; from another peer %v", taken, one != nil, two != nil, other)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/data/planner"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -101,6 +102,7 @@ type localAnswer struct {
 	plans     []*planner.Plan
 	refusals  []error
 	abandoned uint64
+	ctx       context.Context // with the class to send it in
 }
 
 func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, error) {
@@ -112,9 +114,9 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 	if local.CheckTrims() != nil {
 		return nil, errElsewhere
 	}
-	a := &localAnswer{router: r, call: call, plans: make([]*planner.Plan, len(call.Tables)), refusals: make([]error, len(call.Tables))}
+	a := &localAnswer{router: r, ctx: ctx, call: call, plans: make([]*planner.Plan, len(call.Tables)), refusals: make([]error, len(call.Tables))}
 	memory := reservationOf(ctx)
-	options := planner.Options{HeadsOnly: call.HeadsOnly, Build: r.build, Encoding: call.Encoding}
+	options := planner.Options{HeadsOnly: call.HeadsOnly, Build: r.build, Encoding: call.Encoding, LeaveBulk: mayBeBulk(call) && priority.Of(ctx) != priority.Bulk}
 	planning := &planner.Memory{Account: memory, Reads: r.budgets.LogReads}
 	ctx = planning.Counting(ctx)
 	for i, request := range call.Tables {
@@ -124,6 +126,15 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 		}
 		memory.For(request.Region, request.Type)
 		plan, err := planner.New(ctx, local.Shard, request, options)
+		if err == planner.ErrBulk {
+			var bulk context.Context
+			bulk, err = r.awaitBulkPlan(ctx, call)
+			if err == nil { // all that has been read is old by now
+				defer r.bulkPlans.Release(1)
+				memory.Release()
+				return r.plan(bulk, call)
+			}
+		}
 		if err != nil {
 			a.refusals[i] = err
 			continue
@@ -179,6 +190,12 @@ func reservationOf(ctx context.Context) *admission.Reservation {
 }
 
 func (r *Router) build(ctx context.Context, compact func() error) error {
+	if priority.Of(ctx) == priority.Bulk {
+		if err := priority.Yield(ctx, buildCost); err != nil {
+			return err
+		}
+		return compact()
+	}
 	if err := reservationOf(ctx).GoBulk(); err != nil {
 		return err
 	}
@@ -222,7 +239,9 @@ func (a *localAnswer) refusal(i int) *pb.TableEnd {
 	return &pb.TableEnd{Table: a.call.Numbers[i], Error: wire.RefusalFor(a.refusals[i]).Proto()}
 }
 
-func (a *localAnswer) Write(w *bufio.Writer) (err error) {
+func (a *localAnswer) Write(w *bufio.Writer) error { return sendInSlices(a.ctx, w, a.write) }
+
+func (a *localAnswer) write(w *bufio.Writer) (err error) {
 	for i := 0; i < len(a.plans) && err == nil; i++ {
 		if a.refusals[i] != nil {
 			err = wire.WriteFrame(w, wire.TableEnd, a.refusal(i))

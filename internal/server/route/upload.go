@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -46,7 +47,7 @@ func (r *Router) Upload(ctx context.Context, id replica.ShardID, submissions []*
 	for ; n < min(len(submissions), callUploads) && size < callBytes; n++ {
 		size += len(submissions[n].Upload.Content) + len(submissions[n].Claims) + 32*(len(submissions[n].WriteScopes)+len(submissions[n].ReadScopes))
 	}
-	return r.upload.Call(ctx, id, &pb.UploadCall{Submissions: submissions[:n]})
+	return r.upload.Call(ctx, id, &pb.UploadCall{Submissions: submissions[:n], Priority: uint32(priority.Of(ctx))})
 }
 
 func sequenced(call *pb.UploadCall) bool {
@@ -54,6 +55,10 @@ func sequenced(call *pb.UploadCall) bool {
 }
 
 func (r *Router) decideUploads(ctx context.Context, local *Local, call *pb.UploadCall) (*pb.UploadReply, error) {
+	ctx, err := r.awaitDecoding(ctx, call)
+	if err != nil {
+		return nil, err
+	}
 	submissions, unstage, err := r.withStaged(ctx, call.Submissions)
 	if err != nil {
 		return nil, err

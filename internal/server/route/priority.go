@@ -1,0 +1,85 @@
+package route
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/priority"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// About what the slices of the lower classes cost. See priority.Yield.
+const (
+	decodeCostPerByte = 50 * time.Nanosecond
+	planCost          = 500 * time.Microsecond
+	buildCost         = 3 * time.Millisecond
+	sliceBytes        = 256 << 10
+	sendCost          = 500 * time.Microsecond
+)
+
+// sendWait bounds a wait inside a reply's frame, during which the device hears no heartbeat.
+const sendWait = 100 * time.Millisecond
+
+// awaitDecoding returns the context of a call's class, once its uploads may be decoded.
+func (r *Router) awaitDecoding(ctx context.Context, call *pb.UploadCall) (context.Context, error) {
+	if class := priority.Class(call.Priority); class != priority.Of(ctx) {
+		ctx = r.Scheduler.With(ctx, class)
+	}
+	size := 0
+	for _, s := range call.Submissions {
+		size += len(s.Upload.Content)
+	}
+	return ctx, priority.Yield(ctx, time.Duration(size)*decodeCostPerByte)
+}
+
+// mayBeBulk leaves out the calls that send no records, and those that many wait for: live changes, and replies that will be cached.
+func mayBeBulk(call *pb.TablesCall) bool { return !call.HeadsOnly && !call.OnlyChanges && !call.Etag }
+
+// awaitBulkPlan returns the context of a bulk download, once it may be planned. The caller must then release r.bulkPlans.
+// Downloads wait here, in order, so that a plan's view of its table is not old by the time that it has its builds.
+func (r *Router) awaitBulkPlan(ctx context.Context, call *pb.TablesCall) (context.Context, error) {
+	if call.NoBulk {
+		return nil, errNoLargeStream
+	}
+	if err := reservationOf(ctx).GoBulk(); err != nil {
+		return nil, err
+	}
+	ctx = r.Scheduler.With(ctx, priority.Bulk)
+	if err := r.bulkPlans.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := priority.Yield(ctx, planCost); err != nil {
+		r.bulkPlans.Release(1)
+		return nil, err
+	}
+	return ctx, nil
+}
+
+// sendInSlices has write give way after each sliceBytes, unless it is interactive.
+func sendInSlices(ctx context.Context, w *bufio.Writer, write func(*bufio.Writer) error) error {
+	if priority.Of(ctx) == priority.Interactive {
+		return write(w)
+	}
+	sliced := bufio.NewWriter(&slicedWriter{ctx: ctx, out: w})
+	if err := write(sliced); err != nil {
+		return err
+	}
+	return sliced.Flush()
+}
+
+type slicedWriter struct {
+	ctx     context.Context
+	out     io.Writer
+	written int // in this slice
+}
+
+func (s *slicedWriter) Write(p []byte) (int, error) {
+	if s.written >= sliceBytes {
+		s.written = 0
+		priority.YieldWithin(s.ctx, sendCost, sendWait) // it goes on either way
+	}
+	s.written += len(p)
+	return s.out.Write(p)
+}
