@@ -15,6 +15,7 @@ import (
 // governMemory keeps the process within its budget until ctx ends. It tunes the garbage collector, unless Go's own variables do,
 // and takes from the caches what requests need.
 func (n *Node) governMemory(ctx context.Context) {
+	returnLargeBlocks()
 	self := process.Process{Pid: int32(os.Getpid())}
 	ticker := loops.NewTicker(time.Second / 2)
 	caches := cacheShare{share: 1}

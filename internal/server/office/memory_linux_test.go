@@ -79,7 +79,7 @@ func (u user) peakedWithin(mebibytes int) {
 	}
 }
 
-// The node's own caches of such records take it to its budget, so this allows for half as much again.
+// The node comes near its budget, and a busy machine delays its collector, so this allows for half as much again.
 func TestSmallRequestsAboutLargeConflictsStayWithinMemory(t *testing.T) {
 	u := newBed(t, localcluster.Options{Nodes: 1, Shards: 1, Memory: "256MiB"}).user(t, "office", everything, everything)
 	conflicts := make([]string, 60)
