@@ -54,7 +54,20 @@ Peak resident MiB of a node with `--memory 256MiB`, for 80 requests at once on r
 **A second wrong guess.** Withholding mended the repeat, but left the first patch at 490. A heap profile showed 251 MB of lost values under the decider.
 An upload that finds no memory is rolled back and waits. The rollback had only shortened its list of outcomes, so each waiting upload kept its conflict. Tablets' uploads did so too.
 
-**What is left.** These crowds still take the smallest nodes a fifth over their budget. A large conflict is one row of the database, which reads it whole.
+**A third wrong guess** was that the rest was the node's caches. `TestSmallRequestsAboutLargeConflictsStayWithinMemory` allows 384 MiB, and once saw 386 on 32 cores. There were two causes, and no request held either.
+
+- **malloc.** The resident memory rose to 311 MiB while Go's heap stayed under 90. With cgo, which a plain `go build` uses and a release does not, the database's blocks come from malloc, and a large conflict is one block.
+  Once glibc has seen such a block freed, it keeps later ones in its arenas, of which it has up to eight for each core. The node now fixes that threshold at 512 KiB.
+- **Room in patched records.** A patch that shrank a record of 3.6 MB to a few bytes left it in memory of its old size. A model's review, which comes at its own time, counted its samples by their length and held 181 MB of such room.
+  The store's search had a guard against that, and its scans had none. `Arena.Patched` now leaves out what the patch replaces, at the cost of a second pass over the names of a record of over 4 KiB.
+
+| That test's peak, in single runs with `GOMAXPROCS=32` on three busy cores | MiB |
+|---|--:|
+| Before | 311 |
+| With the threshold | 252, 257, 231 |
+| With both | 211, 226 |
+
+**What is left.** The crowds that list and count such conflicts have not been measured again, nor has a build without cgo. A large conflict is one row of the database, which reads it whole.
 
 ## Cost
 

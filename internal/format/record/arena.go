@@ -13,12 +13,15 @@ type Arena struct {
 // arenaBlock is the largest allocation that the runtime makes without a lock.
 const arenaBlock = 32<<10 - 8
 
+// A body that is larger than this gets memory of its own.
+const largestInArena = arenaBlock / 8
+
 // NewArena returns an arena for about this many bytes.
 func NewArena(expected int) *Arena { return &Arena{expected: expected} }
 
 // make returns an empty body with room for size bytes.
 func (a *Arena) make(size int) Body {
-	if a == nil || size > arenaBlock/8 {
+	if a == nil || size > largestInArena {
 		return make(Body, 0, size)
 	}
 	if size > len(a.free) {

@@ -99,7 +99,23 @@ func (b Body) Patched(patch Body) Body { return (*Arena)(nil).Patched(b, patch) 
 
 // Patched is Body.Patched, in the arena.
 func (a *Arena) Patched(b, patch Body) Body {
-	return a.trim(b.appendPatched(a.make(len(b)+len(patch)), patch))
+	size := len(b) + len(patch)
+	if size > largestInArena { // trim cannot take its room back, and callers count only its length
+		size -= b.replacedBy(patch)
+	}
+	return a.trim(b.appendPatched(a.make(size), patch))
+}
+
+// replacedBy returns the bytes of the fields that a patch sets or removes.
+func (b Body) replacedBy(patch Body) (replaced int) {
+	for name, size, kind := patch.first(); size > 0; name, size, kind = patch.first() {
+		before, after := b.around(name)
+		if kind != pb.Field_APPENDED {
+			replaced += len(b) - len(before) - len(after)
+		}
+		b, patch = after, patch[size:]
+	}
+	return replaced
 }
 
 func (b Body) appendPatched(out, patch Body) Body {

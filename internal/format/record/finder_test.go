@@ -52,3 +52,14 @@ func TestBodiesInAnArenaDoNotOverlap(t *testing.T) {
 		}
 	})
 }
+
+// Callers count a body by its length.
+func TestAPatchedBodyKeepsNoRoomForWhatItHasLost(t *testing.T) {
+	large := MakeBody([]*pb.Field{{Name: "a", Value: make([]byte, 1<<20)}, {Name: "b", Value: make([]byte, 1<<20)}})
+	patch := MakeBody([]*pb.Field{{Name: "a", Value: []byte("1")}, {Name: "b", Kind: pb.Field_ABSENT}})
+	for _, arena := range []*Arena{nil, NewArena(0)} {
+		if body := arena.Patched(large, patch); cap(body) > 100 {
+			t.Errorf("got room for %d bytes, expected about the %d that it has", cap(body), len(body))
+		}
+	}
+}
