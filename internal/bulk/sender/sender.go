@@ -1,6 +1,6 @@
 // Package sender streams uploads to a cluster for programs that keep no local store, such as the importer.
 //
-// Several requests are in flight at once, to different nodes, and each carries as many uploads as are waiting.
+// Several requests are in flight at once, to different nodes, and each carries the uploads that have come since the last.
 // So uploads commit in any order, unless Options.Ordered is set.
 package sender
 
@@ -27,7 +27,7 @@ import (
 // Options configure a Sender.
 type Options struct {
 	exchange.Options
-	InFlight int // requests; default 8
+	InFlight int // the most requests at once; default 8
 	// Unsequenced keeps no receipts on the server. An upload that is retried may then apply twice, even much later.
 	Unsequenced bool
 	// Ordered applies a region's uploads in the order that they were handed over. A region then has one request in flight.
@@ -71,9 +71,10 @@ type Sender struct {
 	writer  uint64
 	lanes   []lane              // one for each worker if uploads are ordered, otherwise one for all
 	room    *semaphore.Weighted // bytes that are queued or in flight
-	workers sync.WaitGroup
 	ledger  ledger
 	link    linkQuality
+
+	dispatchers sync.WaitGroup // one for each lane
 }
 
 type lane struct {
@@ -121,14 +122,9 @@ func New(ctx context.Context, options Options) *Sender {
 	if options.Ordered && options.Unsequenced {
 		s.fail(errors.New("uploads cannot be both ordered and unsequenced"))
 	}
-	for i := range options.InFlight {
-		s.workers.Go(func() {
-			w := s.newWorker(i)
-			defer w.client.Close()
-			if err := w.run(); err != nil {
-				s.fail(err)
-			}
-		})
+	for i := range s.lanes {
+		d := &dispatcher{Sender: s, queue: s.lanes[i].queue, firstWorker: i, finished: make(chan *worker, options.InFlight/len(s.lanes))}
+		s.dispatchers.Go(d.run)
 	}
 	return s
 }
@@ -137,7 +133,7 @@ func (s *Sender) newWorker(i int) *worker {
 	options := s.options.Options
 	first := i % max(len(options.Addresses), 1)
 	options.Addresses = slices.Concat(options.Addresses[first:], options.Addresses[:first])
-	return &worker{Sender: s, queue: s.lanes[i%len(s.lanes)].queue, client: exchange.New(options), backoff: exchange.Backoff{Patience: s.options.Patience}}
+	return &worker{Sender: s, client: exchange.New(options), backoff: exchange.Backoff{Patience: s.options.Patience}}
 }
 
 // Send queues edits to one region as one upload, and waits only if the queue is full. It encodes them before it returns,
@@ -237,7 +233,7 @@ func (s *Sender) Close() error {
 	for i := range s.lanes {
 		close(s.lanes[i].queue)
 	}
-	s.workers.Wait()
+	s.dispatchers.Wait()
 	err := context.Cause(s.ctx)
 	if err == nil {
 		s.release()

@@ -146,3 +146,33 @@ func TestAFailureStopsTheSender(t *testing.T) {
 		}
 	}
 }
+
+func TestAClusterThatIsSlowToAnswerGetsFewerAndLargerRequests(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	proxy, answer := site.NewProxy(), make(chan struct{})
+	var requests, acknowledged atomic.Int64
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		requests.Add(1)
+		<-answer
+		_, _ = w.Write(forward())
+	})
+	options := through(site, proxy)
+	options.InFlight, options.Stall = 1000, time.Hour
+	s, began := sender.New(site.Ctx, options), time.Now()
+	const uploads = 300
+	for range uploads {
+		must(t, s.Send("north", edit(pb.Edit_PUT, "note", "1"), func(*pb.Receipt) error { acknowledged.Add(1); return nil }))
+		time.Sleep(time.Millisecond)
+	}
+	site.Eventually("a request that waits holds up no later one", func() bool { return requests.Load() > 1 })
+	// The k-th request comes 2k ms after the one before it.
+	if n, took := requests.Load(), time.Since(began); n*(n-1) > took.Milliseconds() {
+		t.Errorf("%d requests in %v", n, took)
+	}
+	close(answer)
+	must(t, s.Close())
+	if acknowledged.Load() != uploads {
+		t.Errorf("%d acknowledgements of %d uploads", acknowledged.Load(), uploads)
+	}
+}

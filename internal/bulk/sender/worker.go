@@ -2,10 +2,8 @@ package sender
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,47 +15,9 @@ import (
 // worker keeps one request in flight.
 type worker struct {
 	*Sender
-	queue   <-chan *job
 	client  *exchange.Client
 	backoff exchange.Backoff
 	roster  uint64
-}
-
-func (w *worker) run() error {
-	for {
-		jobs := w.take()
-		if len(jobs) == 0 {
-			return context.Cause(w.ctx)
-		}
-		if err := w.deliver(jobs); err != nil {
-			return err
-		}
-	}
-}
-
-// take waits for an upload, and adds those that are already waiting. It returns none when the sender stops.
-func (w *worker) take() []*job {
-	var jobs []*job
-	for size := int64(0); size < requestBytes && len(jobs) < requestUploads; {
-		var j *job
-		if len(jobs) == 0 {
-			select {
-			case j = <-w.queue:
-				time.Sleep(w.options.Gather)
-			case <-w.ctx.Done():
-			}
-		} else {
-			select {
-			case j = <-w.queue:
-			default:
-			}
-		}
-		if j == nil {
-			break
-		}
-		jobs, size = append(jobs, j), size+j.weight()
-	}
-	return jobs
 }
 
 // deliver sends uploads until each is acknowledged.
