@@ -57,9 +57,28 @@ func (r *run) putOffOutages() (found bool) {
 	return found
 }
 
-// waitsForOutage reports whether a needed table is put off, so that the device is not up to date.
+// awaited is the refusal of a table that no node can answer, and that the live reply is to bring once one can.
+type awaited struct{ error }
+
+func (a awaited) Unwrap() error { return a.error }
+
+// await goes on without a table. Asking again, here or elsewhere, would only have the whole fleet dial.
+func (x *reading) await(table record.Table, cause error) {
+	delete(x.run.done, table)
+	delete(x.run.outages, table)
+	x.run.refused[table], x.run.progressed = awaited{cause}, true
+}
+
+func (r *run) awaits(table record.Table) bool {
+	_, is := errors.AsType[awaited](r.refused[table])
+	return is
+}
+
+// waitsForOutage reports whether a needed table is put off or awaited, so that the device is not up to date.
 func (r *run) waitsForOutage() bool {
-	return slices.ContainsFunc(r.wanted, func(n Need) bool { return r.outages[n.Table].until.After(r.began) && r.refused[n.Table] != nil })
+	return slices.ContainsFunc(r.wanted, func(n Need) bool {
+		return r.awaits(n.Table) || r.outages[n.Table].until.After(r.began) && r.refused[n.Table] != nil
+	})
 }
 
 // retryFullDisk takes up again the tables that did not fit, now that others have been purged. It reports whether there are any.

@@ -24,7 +24,7 @@ func (r *run) recover(ctx context.Context, failure error) error {
 		return nil
 	case refused && refusal.Code == wire.CodeEpochChanged && refusal.Epoch > r.device.cluster.clusterEpoch():
 		return r.changeEpoch(refusal.Epoch, r.device.cluster.Forks)
-	case errors.Is(failure, errSplit):
+	case errors.Is(failure, errSplit) || errors.Is(failure, exchange.ErrReferred):
 		return nil
 	case refused && refusal.Code == wire.CodeTokenExpired && !r.refreshed:
 		_, err := r.presentToken(ctx, true)

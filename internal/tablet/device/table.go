@@ -86,6 +86,9 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.table.ignored = true
 	}
 	delete(x.run.done, t.Name)
+	if x.run.awaits(t.Name) {
+		delete(x.run.refused, t.Name)
+	}
 	if level, begun := x.run.levelling[t.Name]; begun {
 		level.next = resume
 		x.run.levelling[t.Name] = level
@@ -299,6 +302,9 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	switch {
 	case len(end.Summarize) > 0:
 		x.run.done[name], x.run.progressed = 0, true // answered, and still due
+		return nil
+	case end.Follows && x.message.Live:
+		x.await(name, refusal)
 		return nil
 	case refusal.Retryable():
 		delete(x.run.done, name)
