@@ -282,7 +282,11 @@ func (p *Plan) Next() *pb.TableRequest {
 		}
 	}
 	for group, version := range reached {
-		next.Cursors = append(next.Cursors, &pb.Cursor{Group: uint64(group), Version: uint64(version)})
+		cursor := &pb.Cursor{Group: uint64(group), Version: uint64(version)}
+		if g := p.table.Group(group); g != nil && g.Version == version {
+			cursor.Digest = g.Digest
+		}
+		next.Cursors = append(next.Cursors, cursor)
 	}
 	return next
 }
