@@ -131,6 +131,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Rows through a migration](postgres-schema.md) | What does the connector do with a type that it cannot read, and how does it notice that records have changed? |
 | [Requests to PostgreSQL](postgres-requests.md) | How does an edit become a request, and how does a tablet know that a row includes it? |
 | [One outcome for each request](postgres-outcomes.md) | What does the connector do with requests that PostgreSQL has forgotten? |
+| [Requests side by side](postgres-parallel.md) | How do concurrent requests get an order that can be recorded, and which goes next? |
 | [Requests through a migration](postgres-migrations.md) | When does a request need a new session, which errors wait, and how does the office run one again? |
 | [Access after a restore](access-after-a-restore.md) | How are revocations ordered without a clock? |
 | [The browser](browser.md) | What does the library need of a browser, and what made it slow there? |

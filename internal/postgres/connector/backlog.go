@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,7 +10,7 @@ import (
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
-// The feed gives a backlog shard by shard, and a listing region by region. It may be long, so it is put in order in a temporary table.
+// The requests that a database has forgotten may be very many, so they are put in order in a temporary table. They then run one at a time.
 
 const createBacklog = `CREATE TEMPORARY TABLE backlog (verdict_id text COLLATE "C" PRIMARY KEY, sender text COLLATE "C", refused boolean, turn bigint,
   arrived timestamptz, request json, listed bigint GENERATED ALWAYS AS IDENTITY)`
@@ -25,7 +24,7 @@ func addToBacklog(ctx context.Context, conn *pgx.Conn, submissions []submission)
 	return conn.SendBatch(ctx, &batch).Close()
 }
 
-// sortByArrival is orderBacklog for one page of new requests.
+// sortByArrival is orderBacklog for new requests.
 func sortByArrival(submissions []submission) {
 	latest := map[string]time.Time{}
 	for i, r := range submissions {
@@ -35,29 +34,6 @@ func sortByArrival(submissions []submission) {
 		submissions[i].arrived = latest[r.Sender]
 	}
 	slices.SortStableFunc(submissions, func(a, b submission) int { return a.arrived.Compare(b.arrived) })
-}
-
-// workOff decides a page along with the next ones, up to the feed's end. It does not wait long for a shard that is silent.
-func (s *session) workOff(ctx context.Context, p page, next <-chan page) (cursor string, _ error) {
-	own, err := s.connect(ctx)
-	if err != nil {
-		return "", err
-	}
-	defer own.close()
-	_, err = own.conn.Exec(ctx, createBacklog)
-	for err == nil {
-		s.noteQueued(p.submissions)
-		cursor, err = cmp.Or(p.cursor, cursor), addToBacklog(ctx, own.conn, p.submissions)
-		if err == nil && !p.more {
-			return cursor, s.decideBacklog(ctx, own.conn)
-		}
-		select {
-		case p = <-next:
-		case <-time.After(idleTimeout):
-			p = page{}
-		}
-	}
-	return "", err
 }
 
 // orderBacklog puts refusals first, since they change nothing, and the others in their turns. One without a verdict must still come
@@ -75,20 +51,20 @@ func (s *session) decideBacklog(ctx context.Context, conn *pgx.Conn) error {
 	if _, err := conn.Exec(ctx, orderBacklog); err != nil {
 		return err
 	}
-	strict, err := s.openDecider(ctx, true)
+	a, err := s.openApplier(ctx)
 	if err != nil {
 		return err
 	}
+	defer a.close()
+	strict, usual := a.newDecider(true), a.newDecider(false)
 	defer strict.close()
-	usual, err := s.openDecider(ctx, false)
-	if err != nil {
+	defer usual.close()
+	if err := strict.renew(ctx); err != nil {
 		return err
 	}
-	defer usual.close()
-	strict.lockWait = longestLockWait
 	const next = "SELECT request, coalesce(r.turn, 0) FROM pg_temp.replay r JOIN pg_temp.backlog USING (verdict_id) WHERE n > $1 AND n <= $2 ORDER BY n"
-	for done := 0; ; done += perFlush {
-		rows, _ := conn.Query(ctx, next, done, done+perFlush)
+	for done := 0; ; done += longestRun {
+		rows, _ := conn.Query(ctx, next, done, done+longestRun)
 		batch, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (r submission, err error) {
 			err = row.Scan(&r, &r.Turn)
 			return r, err
@@ -103,10 +79,23 @@ func (s *session) decideBacklog(ctx context.Context, conn *pgx.Conn) error {
 		if err := strict.decideInTurn(ctx, batch[:old]); err != nil {
 			return err
 		}
-		if err := usual.decide(ctx, batch[old:], ""); err != nil {
+		if err := usual.decideEach(ctx, batch[old:]); err != nil {
 			return err
 		}
 	}
+}
+
+// decideEach decides new requests, or sets them aside.
+func (d *decider) decideEach(ctx context.Context, left []submission) error {
+	for len(left) > 0 {
+		d.metrics.oldestQueued.set(left[0].Came)
+		result, err := d.decide(ctx, left[:1], attempt{company: alone})
+		if err != nil {
+			return err
+		}
+		left = left[result.done:]
+	}
+	return nil
 }
 
 // decideInTurn lets no request pass one that has to wait, whoever sent it.
@@ -114,7 +103,7 @@ func (d *decider) decideInTurn(ctx context.Context, left []submission) error {
 	reported := false
 	for began := time.Now(); len(left) > 0; {
 		d.metrics.oldestQueued.set(left[0].Came)
-		decided, err := d.callAlone(ctx, left[0], len(left) == 1)
+		decided, err := d.callPatiently(ctx, left[0], alone)
 		if err != nil && codeOf(err) != queryCanceled && !contended(codeOf(err)) {
 			return err
 		}
@@ -131,7 +120,7 @@ func (d *decider) decideInTurn(ctx context.Context, left []submission) error {
 			pause = faultPause
 		}
 		loops.Sleep(ctx, pause)
-		if err := d.renewIfOutdated(ctx); err != nil {
+		if err := d.renewIfOutdated(ctx, time.Now()); err != nil {
 			return err
 		}
 		left, err = undecided(ctx, d.conn, left)

@@ -13,11 +13,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/grouplog/grouplog/client"
-	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/control/auth"
-	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // Each benchmark does its work once: run them with -benchtime 1x.
@@ -176,33 +173,4 @@ func BenchmarkCommitToTablet(b *testing.B) {
 	b.ReportMetric(float64(waits[commits/2].Milliseconds()), "p50-ms")
 	b.ReportMetric(float64(waits[commits*99/100].Milliseconds()), "p99-ms")
 	b.ReportMetric(0, "ns/op")
-}
-
-// A backlog of requests from 1,000 tablets, each of which adds to one order and files a timesheet. The time runs until rows and verdicts are published.
-func BenchmarkRequests(b *testing.B) {
-	const tablets, each = 1000, 50
-	s := benchSite(b, false).withRequests().init()
-	uploads := sender.New(b.Context(), sender.Options{Options: s.access("ana")})
-	for i := range tablets {
-		a := &technician{user: "ana", stream: fmt.Sprint(i), version: "2"}
-		var edits []*pb.Edit
-		for n := range each {
-			a.made = append(a.made, a.draft(1+(i*each+n)%*benchRows, `{"hours":1}`))
-			put := requestPut(fmt.Sprint(i, "-", n), a.made[n])
-			edit := &pb.Edit{Type: request.Type, Id: put.ID, Place: put.Place}
-			for name, value := range put.Fields {
-				edit.Fields = append(edit.Fields, &pb.Field{Name: name, Value: fmt.Appendf(nil, "%s", value)})
-			}
-			edits = append(edits, edit)
-		}
-		must(b, uploads.Send(request.Region(a.sender()), edits, nil))
-	}
-	must(b, uploads.Close())
-	s.measure(b, s.spawn().Pid, tablets*each, func() {
-		s.awaitSQL(fmt.Sprintf("SELECT last_value >= %d FROM timesheet_n_seq", tablets*each))
-		s.awaitSQL(fmt.Sprintf("SELECT count(*) = %d FROM grouplog.request", tablets*each))
-		s.caughtUp()
-	})
-	s.wantTexts("SELECT sum(hours) FROM work_order", fmt.Sprint(tablets*each))
-	s.wantNoDrift()
 }

@@ -3,6 +3,8 @@ package connector
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/request"
 )
@@ -18,7 +20,12 @@ func (d *decider) mayRequire(ctx context.Context, s submission) (bool, error) {
 	}
 	for _, c := range request.Conditions([]byte(s.Edits)) {
 		reads := func(region string) bool { return region == c.Region || auth.ScopesCover(s.Reads, region, c.Type) }
-		if shown, err := d.plan.Shows(ctx, d.lookout, c, reads); err != nil || !shown {
+		var shown bool
+		err := d.lookout.use(func(conn *pgx.Conn) (err error) {
+			shown, err = d.plan.Shows(ctx, conn, c, reads)
+			return err
+		})
+		if err != nil || !shown {
 			return false, err
 		}
 	}

@@ -86,12 +86,15 @@ func TestALostLookoutMakesNoVerdictOfALock(t *testing.T) {
 	defer session.close()
 	must(t, session.loadState(t.Context()))
 	session.longestRequest = 3 * time.Second
-	d, err := session.openDecider(t.Context(), true)
+	a, err := session.openApplier(t.Context())
 	must(t, err)
+	defer a.close()
+	d := a.newDecider(true)
 	defer d.close()
+	must(t, d.renew(t.Context()))
 	s.lock(1)
-	disconnect(d.lookout)
-	_, err = d.callAlone(t.Context(), submission{VerdictID: "v", Edits: `[{"id":"1"}]`}, true)
+	disconnect(d.lookout.conn)
+	_, err = d.callPatiently(t.Context(), submission{VerdictID: "v", Edits: `[{"id":"1"}]`}, together)
 	wantError(t, err, "watch for locks")
 	s.wantTexts("SELECT code FROM grouplog.request")
 }

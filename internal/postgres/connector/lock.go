@@ -14,7 +14,8 @@ import (
 // These are keys of advisory locks, which belong to one database. They spell "grouplo" and a digit.
 const (
 	publishingLock = 0x67726f75706c6f31
-	decidingLock   = 0x67726f75706c6f32 // and the next, for the requests that wait
+	decidingLock   = 0x67726f75706c6f32 // shared by the requests that run together
+	turnLock       = 0x67726f75706c6f33 // see validator.go
 )
 
 // idleTimeout is how long PostgreSQL lets a silent connector keep the lock, as when it is paused or its machine has gone.

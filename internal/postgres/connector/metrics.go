@@ -22,6 +22,7 @@ type metrics struct {
 	active, heldWAL   prometheus.Gauge
 	badRows           atomic.Int64
 	failures          prometheus.Counter
+	alone, conflicts  prometheus.Counter
 	records, requests *prometheus.CounterVec
 	// oldest is the time of the oldest commit that is known to be unpublished, in Unix microseconds, or 0.
 	oldest atomic.Int64
@@ -70,6 +71,8 @@ func newMetrics() *metrics {
 	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
 	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
 	m.requests = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that have been decided."}, []string{"verdict"})
+	m.alone = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "requests_alone_total", Help: "Requests that have been decided while all others waited."})
+	m.conflicts = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "request_conflicts_total", Help: "Times that a request has been undone for a conflict, to run again."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest change that has not been published."}, m.lag)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "request_wait_seconds", Help: "Age of the oldest request that has no verdict."}, m.requestLag)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "blocked", Help: "Things that wait for a cause which the status gives, such as a type or the requests."},

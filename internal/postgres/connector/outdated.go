@@ -3,7 +3,9 @@ package connector
 import (
 	"context"
 	_ "embed"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -14,6 +16,8 @@ import (
 // A migration often commits while a request runs, since requests wait for its locks. So each request compares a fingerprint of the catalog
 // before it commits. To spare it that cost, is_outdated names every table as a regclass constant in the argument of an immutable
 // function. PostgreSQL then evaluates that only when it plans the call anew, which it does once any of those tables has changed.
+//
+// A serializable request would read the catalog as of its start. So it only notices the new plan, and runs again after a comparison.
 //
 // That misses what changes with no table, such as a new one. So the part that covers names is also compared before each run of requests.
 
@@ -44,27 +48,42 @@ FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid IN (` + cu
 
 // noteSchema makes pg_temp.is_outdated, and returns the fingerprint. It must come before the session has looked up any of the customer's names.
 func noteSchema(ctx context.Context, conn *pgx.Conn) (known string, _ error) {
-	if _, err := conn.Exec(ctx, "SET statement_timeout = 0"); err != nil { // the catalog may be very large
-		return "", err
-	}
 	var tables string
 	const query = "SELECT (" + fingerprint + "), coalesce(string_agg(format('%L::regclass', oid), ', '), '') FROM (" + customersTables + ") t"
 	if err := conn.QueryRow(ctx, query).Scan(&known, &tables); err != nil {
 		return "", err
 	}
-	_, err := conn.Exec(ctx, strings.NewReplacer(":tables", tables, ":fingerprint", fingerprint, ":known", "'"+known+"'").Replace(outdatedSQL)+"; RESET statement_timeout")
+	_, err := conn.Exec(ctx, strings.NewReplacer(":tables", tables, ":fingerprint", fingerprint, ":known", "'"+known+"'").Replace(outdatedSQL))
 	return known, err
 }
 
-// renewIfOutdated is for the start of a run of requests.
-func (d *decider) renewIfOutdated(ctx context.Context) error {
-	if !d.retrying || d.fault == "" { // otherwise whatever the session has kept may be the cause
-		var names string
-		if err := d.conn.QueryRow(ctx, namesFingerprint).Scan(&names); err != nil || strings.HasPrefix(d.schema, names+"/") {
+// namesPeriod is how old the part about names may be, for requests that have been queued for longer.
+const namesPeriod = 100 * time.Millisecond
+
+// renewIfOutdated is for the start of a run, whose last request was read at that time.
+func (d *decider) renewIfOutdated(ctx context.Context, read time.Time) error {
+	if d.conn != nil && (!d.retrying || d.fault == "") { // otherwise whatever the session has kept may be the cause
+		since := slices.MaxFunc([]time.Time{read, d.renewed, time.Now().Add(-namesPeriod)}, time.Time.Compare)
+		if names, err := d.lookout.namesSince(ctx, since); err != nil || strings.HasPrefix(d.schema, names+"/") {
 			return err
 		}
 	}
 	return d.renew(ctx)
+}
+
+// namesSince returns namesFingerprint as of that time or later. The deciders share it, since it takes as long as several requests.
+func (l *lookout) namesSince(ctx context.Context, since time.Time) (names string, _ error) {
+	err := l.use(func(conn *pgx.Conn) error {
+		if now := time.Now(); l.namesAt.Before(since) {
+			if err := conn.QueryRow(ctx, namesFingerprint).Scan(&l.names); err != nil {
+				return err
+			}
+			l.namesAt = now
+		}
+		names = l.names
+		return nil
+	})
+	return names, err
 }
 
 // mostRenewals keeps a request from starving in a database whose schema changes all the time.

@@ -48,21 +48,28 @@ func TestAfterAMigrationARequestDoesWhatItWouldInANewSession(t *testing.T) {
 }
 
 func TestMigrationsThatCommitWhileARequestRunsAreHeeded(t *testing.T) {
-	// Each run of the request stays until the next migration, and the last has no reason to.
-	const pause = `DECLARE began int := (TABLE rate); BEGIN
-WHILE given < 1 AND began < 3 AND began = (TABLE rate) LOOP PERFORM setval('running', began); END LOOP; END;`
-	s := newSite(t, booking("v booked.hours%TYPE", pause+bookVariable)+"CREATE SEQUENCE running", utilityMapping)
-	s.withRequests().init().run()
-	ana := s.technician("ana", nil)
-	ana.ask(1, `{"hours":2}`)
-	ana.ask(1, `{"hours":0.25}`)
-	must(t, ana.SyncRecords(t.Context()))
-	for i, typ := range []string{"numeric(9, 1)", "numeric"} {
-		s.awaitSQL(fmt.Sprint("SELECT is_called AND last_value = ", i+1, " OR (SELECT count(*) = 2 FROM booked) FROM running"))
-		s.sql("ALTER TABLE booked ALTER hours TYPE " + typ + "; UPDATE rate SET factor = factor + 1")
+	// A request that runs alone sees the migration's own change of a row. One that is serializable can only see a sequence move.
+	for connections, steps := range map[int]string{1: "(TABLE rate)", 4: "(SELECT last_value FROM steps)"} {
+		t.Run(fmt.Sprint(connections), func(t *testing.T) {
+			// Each run of the request stays until the next migration, and the last has no reason to.
+			pause := fmt.Sprintf(`DECLARE began int := %s; BEGIN
+WHILE given < 1 AND began < 3 AND began = %[1]s LOOP PERFORM setval('running', began); END LOOP; END;`, steps)
+			s := newSite(t, booking("v booked.hours%TYPE", pause+bookVariable)+"CREATE SEQUENCE running; CREATE SEQUENCE steps; SELECT nextval('steps')", utilityMapping)
+			s.withRequests().config.Requests.Connections = &connections
+			s.init().run()
+			ana := s.technician("ana", nil)
+			ana.ask(1, `{"hours":2}`)
+			ana.ask(1, `{"hours":0.25}`)
+			must(t, ana.SyncRecords(t.Context()))
+			for i, typ := range []string{"numeric(9, 1)", "numeric"} {
+				s.awaitSQL(fmt.Sprint("SELECT is_called AND last_value = ", i+1, " OR (SELECT count(*) = 2 FROM booked) FROM running"))
+				s.sql("ALTER TABLE booked ALTER hours TYPE " + typ + "; UPDATE rate SET factor = factor + 1")
+				s.sql("SELECT nextval('steps')")
+			}
+			ana.wantCodes(",")
+			s.wantTexts("SELECT hours::float FROM booked ORDER BY n", "2", "0.25")
+		})
 	}
-	ana.wantCodes(",")
-	s.wantTexts("SELECT hours::float FROM booked ORDER BY n", "2", "0.25")
 }
 
 func TestAMigrationThatIsUndoneLeavesNothingInASession(t *testing.T) {

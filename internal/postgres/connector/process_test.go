@@ -19,8 +19,9 @@ import (
 const childVariable = "GROUPLOG_TEST_CONNECTOR"
 
 type childSetup struct {
-	Config  mapping.Config
-	Profile profile.Profile
+	Config      mapping.Config
+	Profile     profile.Profile
+	Connections int // which a mapping leaves out of its JSON
 }
 
 // TestMain lets the test's own executable be a connector that can be killed and paused, and that applies requests.
@@ -34,6 +35,9 @@ func TestMain(m *testing.M) {
 		_, _ = io.Copy(io.Discard, os.Stdin) // it closes when the test ends
 		os.Exit(2)
 	}()
+	if setup.Config.Requests != nil {
+		setup.Config.Requests.Connections = &setup.Connections
+	}
 	access := exchange.Options{Addresses: setup.Profile.Addresses, TLS: setup.Profile.TLS(), Token: exchange.FixedToken(setup.Profile.Token)}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("pid", os.Getpid())
 	fmt.Fprintln(os.Stderr, New(&setup.Config, access, log).Run(context.Background()))
@@ -49,7 +53,7 @@ type process struct {
 
 func (s *site) spawn() *process {
 	s.t.Helper()
-	setup := childSetup{*s.config, *s.cluster.Profile()}
+	setup := childSetup{*s.config, *s.cluster.Profile(), s.config.Requests.Concurrency()}
 	setup.Profile.Token = s.token(auth.Claims{Device: Name, Read: []string{auth.Everything}, Write: []string{auth.Everything}})
 	text, err := json.Marshal(setup)
 	must(s.t, err)

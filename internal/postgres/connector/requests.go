@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/office"
 )
+
+const requestsPerPage = 2000
 
 // page is some requests, and a cursor of the feed before which there are no others to decide. That may be empty.
 type page struct {
@@ -40,67 +43,78 @@ func (s *session) applyRequests(ctx context.Context) {
 	}
 }
 
-// decideRequests decides the requests that the cluster has, and with follow those that come later. It reads one page ahead,
-// and has connections to PostgreSQL of its own.
+// decideRequests decides the requests that the cluster has, and with follow those that come later. It has connections to PostgreSQL of its own.
 func (s *session) decideRequests(ctx context.Context, follow bool) error {
-	d, err := s.openDecider(ctx, false)
+	a, err := s.openApplier(ctx)
 	if err != nil {
 		return err
 	}
-	defer d.close()
+	defer a.close()
 	var cursor string
-	if err := d.conn.QueryRow(ctx, "SELECT cursor FROM grouplog.feed").Scan(&cursor); err != nil {
+	if err := a.lookout.conn.QueryRow(ctx, "SELECT cursor FROM grouplog.feed").Scan(&cursor); err != nil {
+		return err
+	}
+	patient := a.newDecider(true)
+	defer patient.close()
+	if err := patient.renew(ctx); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	deciding, end := context.WithCancel(ctx)
+	defer end()
 	pages := make(chan page)
-	group.Go(func() error {
-		defer close(pages)
-		return s.readRequests(ctx, cursor, follow, func(p page) error {
-			select {
-			case pages <- p:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-	})
+	group.Go(func() error { return a.validator.maintain(deciding) })
+	group.Go(func() error { return s.sendPages(ctx, cursor, follow, pages) })
 	if follow {
-		group.Go(func() error { return s.retryWaiting(ctx, func(bool) bool { return false }) })
+		group.Go(func() error { return patient.retryWaiting(ctx, func(bool) bool { return false }) })
 	}
 	group.Go(func() error {
-		for p := range pages {
-			s.noteQueued(p.submissions)
-			last := !p.more
-			if p.more && len(p.submissions) > 0 && len(s.health.Unavailable) == 0 {
-				cursor, err := s.workOff(ctx, p, pages)
-				if err != nil {
-					return err
-				}
-				p, last = page{cursor: cursor}, true
-			}
-			sortByArrival(p.submissions)
-			if err := d.decide(ctx, p.submissions, p.cursor); err != nil {
-				return err
-			}
-			if last {
-				s.metrics.oldestQueued.set(time.Time{})
-			}
-			s.metrics.noteWait(allRequests, "")
-		}
-		if follow {
-			return nil
+		if err := a.dispatch(ctx, pages); err != nil {
+			return err
 		}
 		deadline := time.Now().Add(idleTimeout)
-		return s.retryWaiting(ctx, func(idle bool) bool { return idle || time.Now().After(deadline) })
+		err := patient.retryWaiting(ctx, func(idle bool) bool { return idle || time.Now().After(deadline) })
+		if err == nil {
+			end()
+		}
+		return err
 	})
 	return group.Wait()
 }
 
-func (c *Connector) noteQueued(submissions []submission) {
-	for _, s := range submissions {
-		c.metrics.oldestQueued.lower(s.Came)
+// feedSpacing lets requests that come close together share a page.
+const feedSpacing = 20 * time.Millisecond
+
+// sendPages closes the channel if it comes to the end. The feed gives what has piled up shard by shard, so that goes as one page,
+// which the queue puts in order. It does not wait long for a shard that is silent.
+func (s *session) sendPages(ctx context.Context, cursor string, follow bool, pages chan<- page) error {
+	var held page
+	heldBytes, piled, grown := 0, len(s.health.Unavailable) == 0, time.Now()
+	err := s.readRequests(ctx, cursor, follow, func(p page) error {
+		held.submissions, held.cursor = append(held.submissions, p.submissions...), cmp.Or(p.cursor, held.cursor)
+		for i := 0; piled && i < len(p.submissions); i++ {
+			heldBytes, grown = heldBytes+p.submissions[i].size(), time.Now()
+			s.metrics.oldestQueued.lower(p.submissions[i].Came)
+		}
+		piled = piled && p.more && heldBytes < queueBytes && time.Since(grown) < idleTimeout
+		if piled {
+			return nil
+		}
+		select {
+		case pages <- held:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		held = page{}
+		if follow && !p.more {
+			loops.Sleep(ctx, feedSpacing)
+		}
+		return nil
+	})
+	if err == nil {
+		close(pages)
 	}
+	return err
 }
 
 // lostCursor is the refusals of a cursor that leads nowhere. Another cluster's is malformed, and that of a narrower token impossible.
@@ -140,7 +154,7 @@ func (s *session) readRequests(ctx context.Context, cursor string, follow bool, 
 }
 
 func (s *session) readFeed(ctx context.Context, cursor string, wait bool) (feed office.Feed, err error) {
-	query := map[string]string{"type": request.Type, "cursor": cursor, "limit": fmt.Sprint(40 * perFlush)}
+	query := map[string]string{"type": request.Type, "cursor": cursor, "limit": fmt.Sprint(requestsPerPage)}
 	if wait {
 		query["wait"] = "1"
 	}

@@ -26,12 +26,7 @@ const (
 )
 
 // retryWaiting tries the waiting requests until ctx ends, or until done says so after a round. That is told whether any was waiting.
-func (s *session) retryWaiting(ctx context.Context, done func(idle bool) bool) error {
-	d, err := s.openDecider(ctx, true)
-	if err != nil {
-		return err
-	}
-	defer d.close()
+func (d *decider) retryWaiting(ctx context.Context, done func(idle bool) bool) error {
 	recurred := faults{}
 	for reported := ""; ; {
 		began := time.Now()
@@ -42,9 +37,9 @@ FROM grouplog.waiting ORDER BY sender, turn) firsts ORDER BY turn`
 		if err != nil {
 			return err
 		}
-		if oldest := s.noteWaiting(waiting); oldest.isLong() && oldest.ID != reported {
+		if oldest := d.noteWaiting(waiting); oldest.isLong() && oldest.ID != reported {
 			reported = oldest.ID
-			s.log.Warn("a request waits, and so do its tablet's later ones", "request", oldest.ID, "author", oldest.Author, "cause", oldest.Cause)
+			d.log.Warn("a request waits, and so do its tablet's later ones", "request", oldest.ID, "author", oldest.Author, "cause", oldest.Cause)
 		}
 		if err := d.retryRound(ctx, waiting, recurred); err != nil || done(len(waiting) == 0) {
 			return err
@@ -93,7 +88,7 @@ func (d *decider) retryRound(ctx context.Context, waiting []waiter, recurred fau
 		}
 		if !compared || d.fault != "" {
 			compared = true
-			if err := d.renewIfOutdated(ctx); err != nil {
+			if err := d.renewIfOutdated(ctx, time.Now()); err != nil {
 				return err
 			}
 		}
@@ -103,13 +98,19 @@ func (d *decider) retryRound(ctx context.Context, waiting []waiter, recurred fau
 		if d.fault != "" {
 			recurred[w.Cause] = recurrence{time.Now(), w.Turn}
 		}
+		if d.unflushed {
+			if err := d.flush(ctx, ""); err != nil {
+				return err
+			}
+			d.unflushed = false
+		}
 	}
 	return nil
 }
 
 // retry decides a sender's waiting requests, up to the first that has to go on waiting.
 func (d *decider) retry(ctx context.Context, sender string) error {
-	rows, _ := d.conn.Query(ctx, "SELECT verdict_id FROM grouplog.waiting WHERE sender = $1 ORDER BY turn LIMIT $2", sender, 10*perFlush)
+	rows, _ := d.conn.Query(ctx, "SELECT verdict_id FROM grouplog.waiting WHERE sender = $1 ORDER BY turn LIMIT $2", sender, 10*longestRun)
 	ids, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	began := time.Now()
 	for i, decided := 0, true; i < len(ids) && decided && err == nil && time.Since(began) < longestTurn; i++ {
@@ -119,7 +120,8 @@ func (d *decider) retry(ctx context.Context, sender string) error {
 		if len(next) == 0 {
 			break
 		}
-		decided, err = d.callAlone(ctx, next[0], true)
+		decided, err = d.callPatiently(ctx, next[0], together)
+		d.unflushed = d.unflushed || decided
 	}
 	if contended(codeOf(err)) {
 		return nil
@@ -127,19 +129,28 @@ func (d *decider) retry(ctx context.Context, sender string) error {
 	return err
 }
 
-// callAlone refuses a request that takes too long, or has a condition on what is hidden.
-func (d *decider) callAlone(ctx context.Context, s submission, flush bool) (decided bool, err error) {
-	if allowed, err := d.mayRequire(ctx, s); err != nil && d.lookout.IsClosed() {
+// callPatiently refuses a request that takes too long, or has a condition on what is hidden. It reports whether that has got a new verdict.
+func (d *decider) callPatiently(ctx context.Context, s submission, in company) (decided bool, _ error) {
+	a := attempt{company: in}
+	if allowed, err := d.mayRequire(ctx, s); err != nil && d.lookout.isLost() {
 		return false, err
 	} else if err != nil { // its type waits, and the status is to say so
-		return d.callOnce(ctx, s, attempt{flush: flush, fault: err.Error()})
+		a.fault = err.Error()
 	} else if !allowed {
 		s.Code, s.Message = request.CodeForbidden, "A condition may name only the fields that its record has in that region now."
 	}
-	decided, err = d.call(ctx, s, flush)
-	if codeOf(err) == queryCanceled && ctx.Err() == nil {
-		s.Code, s.Message = queryCanceled, "applying the request took too long"
-		return d.call(ctx, s, flush)
+	for conflicts := 0; ; {
+		result, err := d.call(ctx, []submission{s}, a)
+		switch {
+		case codeOf(err) == queryCanceled && ctx.Err() == nil && s.Code != queryCanceled:
+			s.Code, s.Message = queryCanceled, "applying the request took too long"
+		case !result.conflicted():
+			return result.decided, err
+		default:
+			conflicts = result.countConflict(conflicts)
+		}
+		if conflicts >= aloneAfter {
+			a.company = alone
+		}
 	}
-	return decided, err
 }

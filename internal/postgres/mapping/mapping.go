@@ -67,6 +67,16 @@ type Rows struct {
 type Requests struct {
 	Function string `toml:"function" json:"function"`
 	KeepDays *int   `toml:"keep_days" json:"keep_days,omitempty"`
+	// Connections is each connector's own affair, so it is not stored.
+	Connections *int `toml:"connections" json:"-"`
+}
+
+// Concurrency is how many requests may run at a time. r may be nil.
+func (r *Requests) Concurrency() int {
+	if r == nil || r.Connections == nil {
+		return 4
+	}
+	return *r.Connections
 }
 
 const day = 24 * time.Hour
@@ -81,11 +91,14 @@ func (r *Requests) Keep() time.Duration {
 
 func (r *Requests) check() error {
 	const fewestDays, mostDays = int(request.Patience/day) + 1, 3650
+	const mostConnections = 256
 	switch {
 	case r.Function == "":
 		return errors.New("[requests] needs the name of the function that applies them")
 	case r.KeepDays != nil && (*r.KeepDays < fewestDays || *r.KeepDays > mostDays):
 		return fmt.Errorf("keep_days must be from %d to %d", fewestDays, mostDays)
+	case r.Concurrency() < 1 || r.Concurrency() > mostConnections:
+		return fmt.Errorf("connections must be from 1 to %d", mostConnections)
 	}
 	return nil
 }

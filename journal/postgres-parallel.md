@@ -1,0 +1,55 @@
+# Requests side by side
+
+Every technician's edit passed through one connection: about 1,000 requests a second, or 87 with a function of 10 ms. An urgent status waited behind all of them.
+To use several connections is easy. But functions may count on running one at a time, and [a replay](postgres-outcomes.md#the-order-of-a-replay) needs the order in which they did.
+
+## An order that can be recorded
+
+| Option | |
+|---|---|
+| `READ COMMITTED`, with a connection for each share of the tablets | A function that reads and then writes loses updates |
+| The same, with the rows that a request names as its locks | The function reads and writes others: stock, totals, the next number |
+| `SERIALIZABLE`, and the order of the commits | **The wrong guess that is easiest to make.** If A reads a row that B then changes, and B commits first, PostgreSQL lets both commit, with A first. A replay in the commits' order gives another result. The order of the starts fails likewise |
+| `SERIALIZABLE`, and work the order out from `pg_locks` | It lists no writes, and one reading takes longer than several requests |
+| **`SERIALIZABLE`, with a transaction that makes PostgreSQL fail A** | Chosen |
+
+PostgreSQL fails a transaction that has an antidependency both from one that is open and to one that has committed. So the *validator* keeps a transaction open that has read `grouplog.request`, to which every request writes last.
+That turns PostgreSQL's check into plain backward validation: a request commits only if no other has changed what it read. Each takes its turn under a lock that it holds until its commit, which does not wait for the disk.
+`validator.go` has the rest. `TestTheRecordedOrderIsASerialOrder` plays A and B, also with the validator's connection lost between them.
+
+A request's reads of the connector's own tables would make it conflict with its neighbours in their indexes. So one query before the run finds that none of its requests is known, waits or is repeated, which is nearly always so.
+
+## What a snapshot breaks
+
+| Trouble | Answer |
+|---|---|
+| `WHEN OTHERS` catches a serialization failure, and the request commits without its work. PostgreSQL does not doom the transaction | Requests that may reach such a handler all run alone, as `READ COMMITTED` |
+| A function takes an advisory lock or a table's, to read what the application has committed | The same |
+| A duplicate key may come of the old snapshot | The request runs again, alone, before it is refused |
+| [The fingerprint of the catalog](postgres-migrations.md) would be read as of the start, and a rewritten table looks empty | A request that finds its plan invalidated runs again, after a comparison outside the snapshot |
+
+The first two go by the functions' text. To notice a caught error as it happens would be exact, but PostgreSQL keeps no trace of it. An aborted subtransaction has an id only if it wrote, and `client_min_messages = debug5` tells only after the commit has been sent.
+
+## Which request goes next
+
+The queue is in memory, and a connection takes a *run* of up to 50 requests in one `CALL`, which commits each apart and stops after 40 ms. A pipeline of statements would go on after a failure, and so break a tablet's order.
+
+| Option | |
+|---|---|
+| A fixed connection for each tablet | One slow request or hot row holds up its whole share |
+| Round robin over the tablets | Fair, but in a storm every tablet then gets its last verdict at the very end |
+| Strictly by arrival on each row | A tablet that waits for a hot row then holds up all who come later to its other rows, and so on through the backlog |
+| **Oldest first, and every other place to the latest tablet with at most four** | Chosen. Only one run at a time names a row, so a hot row takes one connection |
+
+Strict order is kept for one author's requests to one row, which [an erase](bugs/erase-reorders-saved-requests.md) needs.
+
+A request that has conflicted twice takes turns with the others that have, and after four times it runs alone. If three tries in five fail, all run alone for 2 s.
+Requests that wait used to run beside the others under a lock of their own, so 0.6.0's order was not quite serial either. They now run in the same way as the rest.
+
+## Open
+
+- The application may lock a parent row without changing it, to guard its children. A request that locks it next reads the children as of its own start. The manual says so.
+- A function that is replaced by one with `WHEN OTHERS` is noticed at the next run, so up to 140 ms later in a backlog.
+- Where all requests run alone, a slow one holds up the others for its whole time, up to 30 s. So does one that is slow and keeps conflicting.
+- A replay runs one request at a time. So do the requests that had no verdict when the database was restored.
+- Beyond 256 MiB the backlog stays in the cluster, where nothing can pass it. After its start, a connector reads that much before it decides any.
