@@ -14,24 +14,28 @@ func TestBothSidesRaceUnderSilenceAndInterruptions(t *testing.T) {
 func TestASharedTabletsPutsRaceUnderEveryFault(t *testing.T) {
 	raceUnder(t, func(r *race) []fault {
 		r.shared = r.sharedTablet()
-		all := slices.Concat(r.faults(), r.interruptions(), []fault{
-			{"fail over", func() {
-				r.db.FailOver(r.db.Standby())
-				r.resyncAfterStop()
-			}},
-			{"fail over to a standby that is behind", func() {
-				standby := r.db.Standby()
-				r.awaitProgress()
-				standby.Stop()
-				r.awaitProgress()
-				r.pause()
-				r.db.FailOver(standby)
-				r.resyncAfterStop()
-			}},
-		})
-		slices.SortStableFunc(all, func(a, b fault) int { return strings.Compare(a.name, b.name) })
-		return slices.CompactFunc(all, func(a, b fault) bool { return a.name == b.name })
+		return r.everyFault()
 	})
+}
+
+func (r *race) everyFault() []fault {
+	all := slices.Concat(r.faults(), r.interruptions(), []fault{
+		{"fail over", func() {
+			r.db.FailOver(r.db.Standby())
+			r.resyncAfterStop()
+		}},
+		{"fail over to a standby that is behind", func() {
+			standby := r.db.Standby()
+			r.awaitProgress()
+			standby.Stop()
+			r.awaitProgress()
+			r.pause()
+			r.db.FailOver(standby)
+			r.resyncAfterStop()
+		}},
+	})
+	slices.SortStableFunc(all, func(a, b fault) int { return strings.Compare(a.name, b.name) })
+	return slices.CompactFunc(all, func(a, b fault) bool { return a.name == b.name })
 }
 
 func (r *race) interruptions() []fault {

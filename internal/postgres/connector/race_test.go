@@ -37,9 +37,11 @@ type race struct {
 	working    sync.RWMutex // read-locked for each piece of work, so that all of it can be held off
 	apps       []*app
 	shared     *sharedTablet // in some races
+	crowd      int           // further technicians. With them, each request also posts to the ledger
 
 	mu    sync.Mutex
 	asked map[string][]int    // by sender, the order of each request. Each adds an hour
+	turns []string            // of the requests so far, as of the last check
 	seen  map[string]sighting // each state of an order that a technician has downloaded
 }
 
@@ -79,6 +81,11 @@ func (r *race) play(seed uint64, faults []fault) {
 		technicians = append(technicians, a)
 		workers.Go(func() { r.dispatch(ctx, rand.New(rand.NewPCG(seed, 1+i))) })
 		workers.Go(func() { r.work(ctx, a, rand.New(rand.NewPCG(seed, 11+i))) })
+	}
+	for i := range uint64(r.crowd) {
+		a := r.technician(fmt.Sprint("crowd-", i), nil)
+		technicians = append(technicians, a)
+		workers.Go(func() { r.work(ctx, a, rand.New(rand.NewPCG(seed, 41+i))) })
 	}
 	if r.shared != nil {
 		workers.Go(func() { r.shared.work(ctx, rand.New(rand.NewPCG(seed, 31))) })
@@ -132,6 +139,9 @@ func (r *race) verify(technicians []*technician) {
 		r.shared.verify()
 	}
 	r.wantTexts("SELECT array_agg(hours ORDER BY id) FROM work_order WHERE district IS DISTINCT FROM 'east'", "{"+strings.ReplaceAll(strings.Trim(fmt.Sprint(hours), "[]"), " ", ",")+"}")
+	if r.crowd > 0 {
+		r.verifyLedger()
+	}
 	r.verifyMarks()
 	r.check() // it waits for the copy that a TRUNCATE starts
 	r.wantUtility()
