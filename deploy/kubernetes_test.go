@@ -13,12 +13,18 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 )
 
-func TestTheManifestFitsKubernetesTypes(t *testing.T) {
+func TestTheManifestsFitKubernetesTypes(t *testing.T) {
+	for _, name := range []string{"kubernetes.yml", "postgres-kubernetes.yml"} {
+		t.Run(name, func(t *testing.T) { checkManifest(t, name) })
+	}
+}
+
+func checkManifest(t *testing.T, name string) {
 	scheme, kinds := runtime.NewScheme(), runtime.NewSchemeBuilder(apps.AddToScheme, core.AddToScheme, policy.AddToScheme)
 	if err := kinds.AddToScheme(scheme); err != nil {
 		t.Fatal(err)
 	}
-	manifest, err := os.ReadFile("kubernetes.yml")
+	manifest, err := os.ReadFile(name)
 	if err != nil {
 		t.Fatal(err)
 	}
