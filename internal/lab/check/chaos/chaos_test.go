@@ -135,6 +135,10 @@ func TestNodesThatAreShortOfEverythingKeepEveryPromise(t *testing.T) {
 	keepsPromises(t, Options{Seed: 1, Wide: true, Scarce: true, Rounds: 4}, "fault: low-disk", "fault: kill")
 }
 
+func TestSocketWorkersKeepEveryPromise(t *testing.T) {
+	keepsPromises(t, Options{Seed: 1, Wide: true, Rounds: 5, Faults: []string{"kill-workers", "stop", "kill", "pause"}}, WorkersKilled, "fault: stop")
+}
+
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 	old, err := Build{Tree: localcluster.ReleasedSource(t, "0.6.0"), Dir: t.TempDir()}.Run(t.Context())
 	if err != nil {
