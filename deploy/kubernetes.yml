@@ -57,6 +57,7 @@ spec:
       containers:
         - name: grouplog
           image: grouplog:0.7.0 # build it from the Dockerfile, and name your registry here
+          # --memory also sets how many tablets can stay connected, at 64 KiB each, whatever the limit on open files.
           args: [serve, --identity, /etc/grouplog/$(POD).json, --data, /data, --memory, 12GiB, --log-format, json]
           env:
             - name: POD
