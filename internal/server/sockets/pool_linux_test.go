@@ -27,7 +27,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -36,12 +36,12 @@ func must(t *testing.T, err error) {
 
 type fixture struct {
 	*Pool
-	t        *testing.T
+	t        testing.TB
 	listener net.Listener
 	freed    sync.WaitGroup
 }
 
-func newFixture(t *testing.T, perWorker int) *fixture {
+func newFixture(t testing.TB, perWorker int) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	pool := NewPool(Config{Args: []string{"worker"}, OpenFiles: perWorker + workersOwnFiles, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
@@ -150,6 +150,22 @@ func TestAStalledLinkHoldsUpNoOtherAndLosesNothing(t *testing.T) {
 	if _, err := io.ReadFull(sleeper, got); err != nil || !bytes.Equal(got, taken) {
 		t.Fatalf("the %d bytes did not arrive as they were: %v", len(taken), err)
 	}
+}
+
+// The kernel wakes a writer only once a third of its buffer is free, which takes a slow link so long that it would be cut off.
+func TestASlowLinkShowsItsProgress(t *testing.T) {
+	f := newFixture(t, 10)
+	own, device := f.connect()
+	must(t, errors.Join(own.Accepted.(*net.TCPConn).SetWriteBuffer(4<<20), device.SetReadBuffer(64<<10)))
+	f.move(own)
+	taken := fill(t, own)
+	for n := 1; n > 0; n, _ = own.Write(taken) {
+		must(t, own.SetWriteDeadline(time.Now().Add(3*probePeriod)))
+	}
+	_, err := io.ReadFull(device, taken[:min(256<<10, len(taken))])
+	must(t, errors.Join(err, own.SetWriteDeadline(time.Now().Add(time.Minute))))
+	_, err = own.Write([]byte{1})
+	must(t, err)
 }
 
 func TestADeviceCannotFillTheNodesMemory(t *testing.T) {

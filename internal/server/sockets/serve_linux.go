@@ -1,11 +1,14 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,7 +36,12 @@ type heldConn struct {
 
 // holder is the worker's one loop. It waits for nothing but its node.
 type holder struct {
-	poller   int
+	poller     int
+	pollerFile *os.File
+	waiter     syscall.RawConn // of that
+	events     []unix.EpollEvent
+	probeAt    time.Time // the file's deadline
+
 	byNumber map[uint32]*heldConn
 	byFile   map[int32]*heldConn
 	blocked  map[*heldConn]bool // those with unsent bytes
@@ -48,40 +56,43 @@ type holder struct {
 func Serve() error {
 	// A service manager or a terminal signals the node's children too, and the node still has last words for its tablets.
 	signal.Ignore(os.Interrupt, unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE)
-	poller, err := unix.EpollCreate1(0)
-	if err == nil {
-		err = unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, nodeLink, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: nodeLink})
-	}
+	runtime.GOMAXPROCS(1)
 	h := &holder{
-		poller: poller, byNumber: map[uint32]*heldConn{}, byFile: map[int32]*heldConn{}, blocked: map[*heldConn]bool{},
+		byNumber: map[uint32]*heldConn{}, byFile: map[int32]*heldConn{}, blocked: map[*heldConn]bool{}, events: make([]unix.EpollEvent, 256),
 		in: newFrameBuffer(), rights: make([]byte, unix.CmsgSpace(4*filesPerMessage)), scratch: make([]byte, receiveWindow),
 	}
-	for events, probed := make([]unix.EpollEvent, 256), clock.Now(); err == nil; {
-		err = h.turn(events)
-		if len(h.blocked) > 0 && clock.Since(probed) >= probePeriod {
-			probed = clock.Now()
-			for c := range h.blocked {
-				h.unblock(c)
-			}
-		}
-		if err == nil && len(h.out) > 0 {
-			_, err = os.Stdin.Write(h.out)
-			h.out = h.out[:0]
-		}
+	err := h.openPoller()
+	for err == nil {
+		err = h.turn()
 	}
-	if err == io.EOF || errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
+	if err == io.EOF || err == unix.EPIPE || err == unix.ECONNRESET {
 		return nil
 	}
 	return fmt.Errorf("socket worker: %w", err)
 }
 
-func (h *holder) turn(events []unix.EpollEvent) error {
-	timeout := -1
-	if len(h.blocked) > 0 {
-		timeout = int(probePeriod.Milliseconds())
+// openPoller puts the worker's own poller inside Go's, so that a connection needs no goroutine.
+func (h *holder) openPoller() (err error) {
+	h.poller, err = unix.EpollCreate1(0)
+	if err != nil {
+		return err
 	}
-	n, err := unix.EpollWait(h.poller, events, timeout)
-	for _, event := range events[:max(n, 0)] {
+	failure := errors.Join(unix.SetNonblock(h.poller, true), unix.EpollCtl(h.poller, unix.EPOLL_CTL_ADD, nodeLink, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: nodeLink}))
+	h.pollerFile = os.NewFile(uintptr(h.poller), "poller")
+	h.waiter, err = h.pollerFile.SyscallConn()
+	return errors.Join(failure, err)
+}
+
+func (h *holder) turn() (err error) {
+	var n int
+	waited := h.waiter.Read(func(uintptr) bool {
+		n, err = rawPoll(h.poller, h.events)
+		return n > 0 || err != nil
+	})
+	if errors.Is(waited, os.ErrDeadlineExceeded) {
+		waited = nil
+	}
+	for _, event := range h.events[:n] {
 		if event.Fd == nodeLink {
 			err = h.hearNode()
 		} else if c := h.byFile[event.Fd]; c != nil { // the node may just have closed it
@@ -91,33 +102,47 @@ func (h *holder) turn(events []unix.EpollEvent) error {
 			}
 		}
 	}
-	if err == unix.EINTR {
+	return cmp.Or(waited, err, h.probe(), h.tellNode())
+}
+
+// probe tries the blocked writes if that is due, and sees to it that the loop wakes for the next time.
+func (h *holder) probe() error {
+	due := passed(h.probeAt)
+	if due {
+		for c := range h.blocked {
+			h.unblock(c)
+		}
+	}
+	switch {
+	case len(h.blocked) > 0 && (due || h.probeAt.IsZero()):
+		h.probeAt = clock.Now().Add(probePeriod)
+	case due:
+		h.probeAt = time.Time{}
+	default:
 		return nil
 	}
-	return err
+	return h.pollerFile.SetReadDeadline(h.probeAt)
 }
 
 func (h *holder) hearNode() error {
-	n, rights, flags, _, err := unix.Recvmsg(nodeLink, h.in.space(), h.rights, 0)
-	switch {
-	case err != nil:
-		return err
-	case n == 0:
-		return io.EOF
-	case flags&unix.MSG_CTRUNC != 0:
-		return unix.EMFILE
-	case rights > 0:
-		_, body, _, err := unix.ParseOneSocketControlMessage(h.rights[:rights])
-		if err != nil {
-			return err
-		}
-		fds, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: unix.Cmsghdr{Level: unix.SOL_SOCKET, Type: unix.SCM_RIGHTS}, Data: body})
-		if err != nil {
-			return err
-		}
-		h.arrived = append(h.arrived, fds...)
+	n, fds, err := rawReceive(nodeLink, h.in.space(), h.rights)
+	if n == 0 || err != nil {
+		return cmp.Or(err, io.EOF)
 	}
+	h.arrived = append(h.arrived, fds...)
 	h.in.take(n, h.obey)
+	return nil
+}
+
+func (h *holder) tellNode() error {
+	for rest := h.out; len(rest) > 0; {
+		n, err := rawWrite(nodeLink, rest)
+		if err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	h.out = h.out[:0]
 	return nil
 }
 
@@ -194,7 +219,7 @@ func (h *holder) unblock(c *heldConn) {
 
 // write returns how much the kernel has taken, and credits that once it comes to step.
 func (h *holder) write(c *heldConn, p []byte, step int) int {
-	n, err := unix.Write(c.fd, p)
+	n, err := rawWrite(c.fd, p)
 	if err != nil {
 		if err != unix.EAGAIN {
 			h.fail(c)
@@ -212,7 +237,7 @@ func (h *holder) write(c *heldConn, p []byte, step int) int {
 // receive reads until the kernel has no more or the window is full, since the poller reports only what is new.
 func (h *holder) receive(c *heldConn) {
 	for c.mayReceive > 0 && !c.ended && !c.broken {
-		switch n, err := unix.Read(c.fd, h.scratch[:c.mayReceive]); {
+		switch n, err := rawRead(c.fd, h.scratch[:c.mayReceive]); {
 		case err == unix.EAGAIN:
 			return
 		case err != nil:

@@ -15,7 +15,7 @@ import (
 
 const (
 	// gatherTime passes between two small writes to a worker, so that a busy node wakes it once for many frames.
-	gatherTime = time.Millisecond
+	gatherTime = 4 * time.Millisecond
 	// maxQueued is where writers start to wait for the worker.
 	maxQueued = 1 << 20
 	// patience is how long a worker may take no bytes, or take to exit, before it is killed.
@@ -125,7 +125,9 @@ func (w *worker) run() error {
 
 func (w *worker) send() error {
 	var frames []byte
+	var next time.Time
 	for range w.wake {
+		time.Sleep(clock.Until(next))
 		w.mu.Lock()
 		files, last := w.passing, w.stopping || w.gone
 		frames, w.queued, w.passing = w.queued, frames[:0], nil
@@ -141,7 +143,7 @@ func (w *worker) send() error {
 			break
 		}
 		if len(frames) < sendWindow/2 {
-			time.Sleep(gatherTime)
+			next = clock.Now().Add(gatherTime)
 		}
 	}
 	return w.link.CloseWrite()
