@@ -38,6 +38,7 @@ const (
 	kindHeartbeat
 	kindWhereabouts
 	kindAmend
+	kindReferral
 )
 
 const syncPath = "/v2/sync"
@@ -54,6 +55,7 @@ type identity struct {
 	makesCalls    bool        // otherwise each of its edits stands alone
 	acceptsZstd   bool        // of a whole reply
 	sendsHint     bool
+	referable     bool
 }
 
 type frame struct {
@@ -126,6 +128,8 @@ func messageFor(kind byte) proto.Message {
 		return new(pb.Error)
 	case kindWhereabouts:
 		return new(pb.Whereabouts)
+	case kindReferral:
+		return new(pb.Referral)
 	}
 	return nil
 }
@@ -176,6 +180,9 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	request.Header.Set("Content-Type", "application/x-grouplog")
 	if who.acceptsZstd {
 		request.Header.Set("Accept-Encoding", "zstd")
+	}
+	if who.referable {
+		request.Header.Set("Grouplog-Referrals", "1")
 	}
 	revoked := who.revocation.binds(time.Now())
 	transport := w.transport
@@ -306,6 +313,10 @@ func (c *call) check(f frame) error {
 		}
 	case *pb.Whereabouts:
 		if len(m.Stays) == 0 || len(m.Stays) != len(c.request.Locate) {
+			return errEncoding
+		}
+	case *pb.Referral:
+		if !c.who.referable || len(m.Addresses) == 0 || slices.Contains(m.Addresses, c.address) {
 			return errEncoding
 		}
 	case *pb.Error:

@@ -28,6 +28,14 @@ const (
 
 var errIncomplete = errors.New("the reply left an upload or a table unanswered")
 
+// HandOvers counts the live replies that were referred to another node, and were answered there from where they had got to.
+const HandOvers = "live replies handed over"
+
+// referred ends a reply at the end of the round that has named another node.
+type referred struct{ address string }
+
+func (r referred) Error() string { return "referred to " + r.address }
+
 // probe is a device that speaks the protocol itself, so it sees every version.
 type probe struct {
 	*Workload
@@ -35,6 +43,7 @@ type probe struct {
 	random *rand.Rand
 	copies []*tableCopy
 
+	referredTo string // until a round from there is complete
 	epoch      uint64
 	writer     uint64
 	sequence   uint64
@@ -149,6 +158,7 @@ func (p *probe) sync(ctx context.Context, address string, request *pb.SyncReques
 	}
 	defer c.close()
 	var open *tableCopy
+	var elsewhere error
 	for owed := len(p.copies); ; watchdog.Reset(timeout) {
 		f, err := c.next()
 		if err != nil {
@@ -168,6 +178,11 @@ func (p *probe) sync(ctx context.Context, address string, request *pb.SyncReques
 			if int(m.Table) < len(p.copies) {
 				open = p.copies[m.Table]
 			}
+		case *pb.Referral:
+			if open != nil {
+				p.history.violate(Whole, "%s referred %s in the middle of %v", address, p.device, open.table)
+			}
+			elsewhere = referred{m.Addresses[0]}
 		case *pb.Error:
 			return errors.New(m.Code)
 		}
@@ -192,9 +207,16 @@ func (p *probe) sync(ctx context.Context, address string, request *pb.SyncReques
 			return errIncomplete
 		}
 		p.completed()
+		if address == p.referredTo {
+			p.referredTo = ""
+			p.history.count(HandOvers, 1)
+		}
 		if !request.Live {
 			_, _ = c.frames.Peek(1) // reading to the end keeps the connection
 			return nil
+		}
+		if elsewhere != nil {
+			return elsewhere
 		}
 		timeout = liveSilence
 	}
@@ -274,12 +296,16 @@ func (p *probe) work(ctx context.Context) {
 	}
 }
 
-// watch follows its tables live until ctx ends. It reconnects only when the reply fails, so a lost wake-up leaves it behind.
+// watch follows its tables live until ctx ends. It reconnects only when the reply fails or refers it, so a lost wake-up leaves it behind.
 func (p *probe) watch(ctx context.Context) {
-	for sleep(ctx, retryPause) {
+	for p.referredTo != "" || sleep(ctx, retryPause) {
 		request := p.request()
 		request.Live = true
-		_ = p.sync(ctx, p.anyAddress(p.random), request, nil) // it always ends in an error
+		to, _ := errors.AsType[referred](p.sync(ctx, cmp.Or(p.referredTo, p.anyAddress(p.random)), request, nil)) // it always ends in an error
+		p.referredTo = ""
+		if slices.Contains(p.Addresses(), to.address) { // it may have been given only some of the nodes
+			p.referredTo = to.address
+		}
 	}
 }
 

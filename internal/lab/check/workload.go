@@ -172,8 +172,10 @@ func (w *Workload) prepare(ctx context.Context, random *rand.Rand) (err error) {
 		}
 		w.probes = append(w.probes, w.newProbe(enrol("probe", regions...), child(random)))
 	}
-	for _, region := range w.allRegions {
-		w.watchers = append(w.watchers, w.newProbe(enrol("watcher", region), child(random)))
+	for i, region := range w.allRegions {
+		who := enrol("watcher", region)
+		who.referable = i%2 == 0
+		w.watchers = append(w.watchers, w.newProbe(who, child(random)))
 	}
 	for i := range w.Tablets {
 		t, err := w.newTablet(enrol("tablet", w.allRegions[i/2%w.Regions]), child(random))

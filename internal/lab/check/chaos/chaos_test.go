@@ -136,7 +136,7 @@ func TestNodesThatAreShortOfEverythingKeepEveryPromise(t *testing.T) {
 }
 
 func TestSocketWorkersKeepEveryPromise(t *testing.T) {
-	keepsPromises(t, Options{Seed: 1, Wide: true, Rounds: 5, Faults: []string{"kill-workers", "stop", "kill", "pause"}}, WorkersKilled, "fault: stop")
+	keepsPromises(t, Options{Seed: 1, Wide: true, Rounds: 5, Faults: []string{"kill-workers", "stop", "kill", "pause"}}, WorkersKilled, check.HandOvers)
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
