@@ -135,8 +135,8 @@ func TestNodesThatAreShortOfEverythingKeepEveryPromise(t *testing.T) {
 	keepsPromises(t, Options{Seed: 1, Wide: true, Scarce: true, Rounds: 4}, "fault: low-disk", "fault: kill")
 }
 
-func TestSocketWorkersKeepEveryPromise(t *testing.T) {
-	keepsPromises(t, Options{Seed: 1, Wide: true, Rounds: 5, Faults: []string{"kill-workers", "stop", "kill", "pause"}}, WorkersKilled, check.HandOvers)
+func TestSocketWorkersAndHandOversKeepEveryPromise(t *testing.T) {
+	keepsPromises(t, Options{Seed: 1, Wide: true, Rounds: 5, Faults: []string{"kill-workers", "rolling-restart", "kill"}}, WorkersKilled, check.HandOvers)
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {

@@ -46,6 +46,20 @@ func election(old bool) func(context.Context, *run, injection) error {
 	}
 }
 
+// rollingRestart stops each node cleanly while the others serve, so every live reply is handed over. It is played only if it is named.
+var rollingRestart = fault{name: "rolling-restart", alone: true, inject: func(ctx context.Context, r *run, in injection) error {
+	for _, s := range shuffled(in.random, r.seats) {
+		err := r.settle(ctx)
+		if err == nil {
+			err = stop(ctx, blow{seat: s, hold: func() { pause(ctx, in.delay) }})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}}
+
 // replace adds a node and removes another, which may be dead with its disk. Meanwhile a third is killed.
 func replace(dead bool) func(context.Context, *run, injection) error {
 	return func(ctx context.Context, r *run, in injection) error {
