@@ -2,7 +2,13 @@
 
 package wakeups
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // DeferAccept does nothing.
 func DeferAccept(string, string, syscall.RawConn) error { return nil }
+
+// DelayAcks does nothing.
+func DelayAcks(*net.TCPListener) error { return nil }

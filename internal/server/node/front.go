@@ -117,6 +117,9 @@ func (n *Node) listenForClients(self pki.Member) ([]net.Listener, error) {
 		return nil, errors.New("--operator-listen needs an identity with an address for operators: give it one with `grouplog node readdress`")
 	}
 	tablets, err := n.listen(config, n.Listen, self.Address)
+	if tcp, ok := tablets.(*net.TCPListener); ok {
+		_ = wakeups.DelayAcks(tcp) // without it, there are only more packets
+	}
 	if err != nil || self.OperatorAddress == "" {
 		return []net.Listener{tablets}, err
 	}
