@@ -88,6 +88,9 @@ func (p *player) queue(edits []*edit, resolving []*problem) error {
 	for _, old := range resolving {
 		old.resolved = true
 	}
+	if rejected, err := p.judgeStrangers(edits); rejected || err != nil {
+		return err
+	}
 	return p.enrol(calls, retries)
 }
 
@@ -111,6 +114,7 @@ func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
 		e.call, calls[i].edits = calls[i], append(calls[i].edits, e)
 		e.seen, e.bases = records[e.id][e.region], p.model.bases(&t.view, e.ref)
 		e.calm = !t.changed.has(int(e.id)) && !t.narrowed && (e.op != client.OpPut || e.seen.exists() || !p.hasFailedMove(e.id))
+		e.calm = e.calm && (e.op != client.OpPut || !p.isEditedByOthers(e.id))
 		if e.op == client.OpPut && e.unclear() && !e.seen.exists() && e.require != (values{}) && e.meets(e.seen) { // it may be for the record that has gone
 			refusals = append(refusals, "precondition_failed", accepted)
 		}
@@ -173,7 +177,7 @@ func (p *player) enrol(calls []*call, retries set) error {
 		p.note("%v", c)
 		p.count("calls")
 		for _, e := range c.edits {
-			if err := p.judgeLeftOut(e); err != nil {
+			if err := errors.Join(p.judgeLeftOut(e), p.dismissReplaced(e)); err != nil {
 				return err
 			}
 		}

@@ -323,3 +323,82 @@ func madeFrom(e client.Edit, source client.Record, unnamed bool) client.Edit {
 	}
 	return e.FromVersion(cmp.Or(source.Version, client.NoRecord))
 }
+
+// isEditedByOthers reports whether another user of the tablet has edited an id, which a put that names no record must not set back.
+func (p *player) isEditedByOthers(i id) bool {
+	for n := range p.model.touching(p.tablet.all(), i).each() {
+		if p.model.calls[n].author != p.tablet.user {
+			return true
+		}
+	}
+	return false
+}
+
+// dismissReplaced ends the conflict that the tablet alone has with an edit that names no record, "after a problem was only dismissed".
+// It must hold just the values that were shown. Any other is left, and fails the story.
+func (p *player) dismissReplaced(e *edit) error {
+	if !e.unclear() || p.Counts["puts left values out"] == 0 && !slices.ContainsFunc(p.tablet.problems, func(o problem) bool { return o.resolved && o.edit.id == e.id }) {
+		return nil
+	}
+	problems, err := p.tablet.Problems()
+	for _, found := range problems {
+		if n, known := p.tablet.numbers[found.Call]; !known || n != e.call.number || found.Code != "overwrote" || idOf(found.Edit.ID) != e.id {
+			continue
+		}
+		lost, failure := valuesOf(found.Lost, found.LostPlace)
+		shown := true
+		for s, value := range lost.each() {
+			shown = shown && stored(value) == e.seen[s]
+		}
+		if shown {
+			return errors.Join(err, failure, p.tablet.Resolve(found.ID))
+		}
+	}
+	return err
+}
+
+// judgeStrangers reports whether the tablet has made problems of an Apply's edits, since "a form's edit never reaches another record".
+// It resolves those, after which the edits are as if they had been refused.
+func (p *player) judgeStrangers(edits []*edit) (rejected bool, err error) {
+	t := p.tablet
+	problems, err := t.Problems()
+	problems = slices.DeleteFunc(problems, func(found client.Problem) bool {
+		_, known := t.numbers[found.Call]
+		return known || found.Code != "deleted" && found.Code != "aborted" || slices.ContainsFunc(t.problems, func(o problem) bool { return o.ID == found.ID })
+	})
+	if err != nil || len(problems) == 0 {
+		return false, err
+	}
+	var ids []int64
+	for _, found := range problems {
+		ids = append(ids, found.ID)
+	}
+	inDoubt := func(e *edit) bool { return (e.form != nil || e.unnamed) && !e.overwriting && p.hasHadTwoRecords(e.id) }
+	if len(problems) != len(edits) || !slices.ContainsFunc(edits, inDoubt) {
+		return true, failf("false-stranger", "%v can have met no other record, and has the problems %+v", edits, problems)
+	}
+	p.note("may be for an earlier record")
+	p.count("kept from a stranger")
+	return true, t.ResolveAll(ids)
+}
+
+// hasHadTwoRecords reports whether an id may have had them in one region, counting one that the tablet has failed to create.
+func (p *player) hasHadTwoRecords(i id) bool {
+	for n := range p.model.touching(p.tablet.dropped(), i).each() {
+		if slices.ContainsFunc(p.model.calls[n].edits, func(e *edit) bool { return e.id == i && e.mustBeNew }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.model.worlds, func(w world) bool {
+		var holders [regions]identity
+		for v := w.now[i]; v != nil; v = v.previous {
+			for r, c := range v.cells {
+				holders[r] = cmp.Or(holders[r], c.identity)
+				if c.identity != 0 && c.identity != holders[r] {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}

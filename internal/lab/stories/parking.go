@@ -51,6 +51,11 @@ func (p *player) cloneMayPark(c *call) bool {
 			return true
 		}
 	}
+	for n := range (c.after & p.tablet.parked).each() { // "behind a parked create with IfNew"
+		if c.sharesID(p.model.calls[n], func(e *edit) bool { return e.mustBeNew }) {
+			return true
+		}
+	}
 	return p.tablet.inherited&standsFor != 0 || (p.model.restored & p.tablet.everSaved).has(c.number)
 }
 

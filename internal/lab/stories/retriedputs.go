@@ -14,7 +14,7 @@ import (
 func (p *player) putOf(old *problem, retried []*edit) *edit {
 	for _, o := range p.model.calls[old.call].edits {
 		taken := slices.ContainsFunc(retried, func(e *edit) bool { return e.failedPut == o })
-		if o.op == client.OpPut && !taken && o.holds(&old.edit, 0, p.model.restored.has(old.call)) {
+		if o.op == client.OpPut && old.edit.op == client.OpPut && !taken && o.holds(&old.edit, 0, p.model.restored.has(old.call)) {
 			return o
 		}
 	}
@@ -32,7 +32,8 @@ func (p *player) takeUpChanges(e, failed *edit, now content) {
 	x, sure := p.model.expects(failed, f), !p.model.hasRestored() && !p.copied && p.model.touching(f.unsure, e.id) == 0
 	e.stale = new(e.values)
 	for s := place + 1; s < slots; s++ {
-		if failed.unclear() && e.values[s] == "" && failed.seen[s] != "" { // the library may be unable to tell whether this removal was meant
+		// The library may be unable to tell whether a removal was meant. A value that has lost is in its own problem, and "is not offered again".
+		if failed.unclear() && e.values[s] == "" && failed.seen[s] != "" || failed.lost.has(int(s)) || failed.mayBeOldForm(s) {
 			e.values[s], e.open = now[s], e.open|one(int(s))
 			continue
 		}
@@ -43,7 +44,15 @@ func (p *player) takeUpChanges(e, failed *edit, now content) {
 	}
 	if e.values[place] == failed.seen[place] {
 		e.values[place], e.open = "", e.open|x.wished&one(int(place))
+	} else if failed.mayBeOldForm(place) && e.values[place] != now[place] {
+		e.values[place], e.open = "", e.open|one(int(place))
 	}
+}
+
+// mayBeOldForm reports whether the library may take a value that a put's author has typed for one that the record had before it left.
+// It then leaves that out of the retry, and judgeLeftOut requires a conflict to hold it.
+func (e *edit) mayBeOldForm(s slot) bool {
+	return e.staysPut() && e.values[s] != "" && e.values[s] != e.seen[s]
 }
 
 // learnOpenValues notes which of the allowed values the library has queued for a call.
