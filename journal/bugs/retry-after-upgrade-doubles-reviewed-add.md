@@ -12,6 +12,6 @@
 
 **Cost.** If the office has not applied it, its user has to retry twice.
 
-**Left.** A problem that an app of 0.6.0 stored while nodes of 0.5.0 still led, against the order of that upgrade, looks like any other.
+**Apps of 0.6.0.** A problem that one stored while nodes of 0.5.0 still led looks like any other (*early-app-doubles-reviewed-add*). So the rule now covers every problem that a store had as it was converted to format 6. An app that stays on 0.6.0 can still count twice.
 
 **Test.** `TestARetryIsParkedIfTheOfficeMayHaveAppliedItUnder050`. The case of this name upgrades nodes of 0.5.0 one at a time, which 0.7.0 refuses. It passes once it stops them all first, and the test does the same with one node.

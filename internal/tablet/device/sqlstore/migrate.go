@@ -27,6 +27,7 @@ func (t *tx) migrate(version int64) {
 		t.mendAsFormat5()
 	}
 	t.trimOutlines()
+	t.saveSetting(convertedProblemsSetting, t.number("SELECT max(number) FROM problems"))
 	t.script(fmt.Sprint("PRAGMA user_version = ", format))
 }
 

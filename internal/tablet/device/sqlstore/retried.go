@@ -17,15 +17,20 @@ import (
 // The same holds if another copy of the store saves the old call. A retry that also makes new edits cannot be skipped, so it is parked.
 // Only adds and appends need this. Any other edit can apply twice, and has to, since it comes after the edits in between.
 
+// convertedProblemsSetting has the last problem that a format before 6 has stored.
+const convertedProblemsSetting = "last converted problem"
+
 // retriable returns those of these problems that these edits may repeat, and that may yet turn out to have applied.
 func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
 	if len(numbers) == 0 || !slices.ContainsFunc(edits, Edit.accumulates) {
 		return nil
 	}
 	problems := t.problemsWhere("number IN (SELECT value FROM json_each(?))", asJSON{numbers})
+	var converted int64
+	t.setting(convertedProblemsSetting, &converted)
 	for i, p := range problems {
-		// The office may have applied it under 0.5.0, which left no mark on the record. Only that release's problems name no edit.
-		problems[i].inDoubt = p.inDoubt || p.Edit.Repeats == 0 && knownToOffice(p.Outcome)
+		// The office may have applied it under nodes of 0.5.0, which left no mark on the record. No earlier format says which nodes it has met.
+		problems[i].inDoubt = p.inDoubt || p.Number <= converted && knownToOffice(p.Outcome)
 	}
 	t.nameLostParts(problems)
 	// A call that has failed in its first receipt would vacate its upload only as the epoch ends.
