@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -101,4 +102,27 @@ func (a *app) wantReviewedInTheSouth(site *devicetest.Site) {
 	a.want(inTheSouth, `synced p {"hours":10}`)
 	reviewByForce(a.t, site, 1)
 	a.sync().want(inTheSouth, `synced p {"hours":11}`)
+}
+
+func TestAnEditIsParkedByARestoreIfItsTabletMayHaveMissedThatItsIDHasPassedOn(t *testing.T) {
+	t.Parallel()
+	site, _, _ := pair(t, north)
+	a := newApp(t, configFor(site, "ana"), north).sync()
+	other := func(op pb.Edit_Op, movedTo string) *pb.Edit {
+		return &pb.Edit{Op: op, Type: "order", Id: "other", MovedTo: movedTo}
+	}
+	// An id that has had a move counts each time that it is used again.
+	site.Write("south", other(pb.Edit_PUT, ""))
+	site.Write("south", other(pb.Edit_MOVE, "north"))
+	before := site.BackUp()
+	officeDeletes(site)
+	strangerMovesIn(site)
+	for range wire.MaxSuccessors {
+		site.Write("north", other(pb.Edit_DELETE, ""))
+		site.Write("north", other(pb.Edit_PUT, ""))
+	}
+	a.sync().apply(addHours(1))
+	a = a.as(only(before(), "ana")).sync()
+	a.wantParked(`{"hours":1}`)
+	a.want(seventeen, `problem p {"status":"open"}`)
 }

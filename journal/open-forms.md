@@ -69,5 +69,4 @@ A first sync and a `Get` are within the noise, and an edit nearly so. Each recor
 ## What it cannot know
 
 - What 0.6.0 downloaded behind a draft before the upgrade. Doubting every field of every record would make each first edit conflict. All that an upgraded store holds counts as read.
-- That a record which is only outside the needs is the one in a form. A put without `From` merges with it, as an app that only writes expects, and so removes no field.
-- Without `From`, whose form an edit comes from on a shared tablet, and which records have left with a need. [The second reading](bugs/forms-pasts-had-gaps.md) has both.
+- Whether a value that one user of a shared tablet types was meant to replace another's. [The later fixes](bugs/form-outlasts-its-record.md) have that, with dropped needs and reused ids.

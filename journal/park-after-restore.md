@@ -74,6 +74,6 @@ Fourteen runs do not show that the untrue refusal and the doubled append, each s
 ## What is left
 
 - A record that the office creates again in place stands in for the lost one. That is how the office repeats its writes.
-- A tablet is told of a table's last 1,024 ids that have passed to another record by a move. If it misses one, and a restore brings the earlier holder back, the server sees a record that has never moved and an edit like any other. To refuse that would park every edit of the table after every restore.
-  A second reader (a model) did not confirm this as a limit, so it is the known issue *restore-forgets-reused-ids*. A tablet that is sent a full list knows that it may have missed some, and a refusal need cover only such a table.
+- A tablet is told of a table's last 1,024 ids that have passed to another record by a move, and keeps 2,048. If it missed one, and a restore brought the earlier holder back, its edit reached that one (*restore-forgets-reused-ids*).
+  Now a list that is over three quarters full, or the tablet's own bound, leaves an entry that stands for any id. A restore then parks every edit of that table from that epoch which the backup lacks, even if the backup is newer than the gap: a restored shard does not know the position of its backup.
 - After two restores the server cannot tell which history the second backup is from, unless it has an upload of the tablet from between them. So it parks the edits from that time of any record that others have moved in.

@@ -19,9 +19,6 @@ Two more gave a wrong result for the app's own user:
 - `blind-put-dropped`. An app that never reads could not put a value back, since its last put counted as its last read. A first put now counts as a read with no end, so a problem holds the value.
 - `named-put-revives-withdrawn-edit`. A put took over the record's values for the fields that its form had not changed, and so applied an unsaved edit that then failed or was withdrawn. Those fields are now marked in the put, and no later draft sets them. Queueing such a put as a patch was simpler, but `Unsaved` and its problem then held another edit than the app had made, which 10 of 600 stories noticed.
 
-**Still open,** both only without `From`:
-
-- `form-replaces-other-users-edit`. All users' edits count as the tablet's own. Taking them for rivals would put conflicts into every change of shift, on records that no download has changed.
-- `form-outlasts-need`. A dropped need leaves one event for its range, which a record that is missing or has another place does not find. A past for each dropped record would fill the filter of removed ones, and then creates would fail.
+Two more, with another user and with a dropped need, [were fixed later](form-outlasts-its-record.md).
 
 **Tests.** `client/forms_pasts_test.go`.

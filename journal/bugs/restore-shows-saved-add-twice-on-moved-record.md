@@ -12,4 +12,6 @@
 
 **Cost.** One query for such an add. If it had not applied, and others have changed the number, it does not show until the restored table has come.
 
+**Narrowed since.** That cost showed half of a call (`restore-hides-add-of-moved-record`). A download asks whether the adds without a receipt have applied, so one is now doubted only if that had found it applied or could not tell. The story is `call-shows-whole-on-moved-record-after-restore`.
+
 **Tests.** The stories `add-shows-once-on-moved-record-after-restore` and `add-sent-to-restored-cluster-stays-in-view`.

@@ -53,14 +53,28 @@ It found [a doubled add](retried-put-hides-add-that-it-has.md) and [two wrong re
 | 5f927e71 | 50,000,000 | 7,400 | 16 |
 | 6286af21 | 52,000,000 | 7,600 | 20 |
 
-Five of the first 16 pass at 6286af21: one through a fix, and four since the model now allows their needless refusals. **So 20,000 stories do not pass.** The verdicts of the first four rows come from reading the shrunk stories.
+Five of the first 16 pass at 6286af21: one through a fix, and four since the model now allows their needless refusals. **So 20,000 stories do not pass.**
 
-| What happens | Seeds |
+All but one of the others were then shrunk and read. Each fix has a story.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 52005299, 52004490, 52000605 | A form's retry or move replaced newer values | [With the other forms](form-outlasts-its-record.md) |
+| 52001300 | A retried put replaced the office's value. It had inherited the field from a failed create that it never saw | A put inherits only a value that the failed edit was to set |
+| 50000895 | A clone's add reached the record that its parked create had failed on | Calls behind a parked `IfNew` are parked too |
+| 52004952 | A parked put's retry and its append's counted both | A put also carries the sums of edits that have followed the record ahead of it |
+| 52000918 | An absent user's add showed twice on a record that had come back | The sync also asks from the region that the add was sent to |
+| 50003152 | An absent user's edit was missing beneath their later one | The sync asks after a record that has a waiting move |
+| 50007030 | A pending move's record lacked a field that was in doubt | It has the value that was last shown |
+| 52005485 | A row that its record had left showed again, with no edit on it | It stays hidden |
+| 52007521, 50000969 | The tablet's own changes of place, there and back, passed for a new record | A group that a record only passes through notes nothing |
+| 50006393, 52001913, 50004505, 52003719 | The model took a patch for its call's put, or wanted a lost value offered again | The model |
+
+| Still open | Seeds |
 |---|---|
-| A loss: a form's put that names no record fails as `moved`, and its retry in the new region sets all its old values again, over an append of the office's. Start here | 52005299 |
-| A wrong read: an absent user's add has applied in a region that is not needed, and shows twice once the record is back. A pending move's record lacks an edit, or a value that `kept_server` has kept | 52000918; 50003152 50007030 |
-| A wrong write: a move from a form replaces a downloaded place with no conflict, behind an overwriting put. A clone's add behind its parked create reaches the record that was there | 52000605; 50000895 |
-| An edit conflicts with the tablet's own value or replaces it, a call fails with another code, or the office lacks a clone's parked call. In the last two the model is wrong | 46000929 46001405 50000969 50003031 52007521 52006921 50001900 50003683; 50004505 52001568 |
-| Not shrunk: a retried put is queued with other values than the model expects, in some cases older ones. They may be that loss | 50006393 52001300 52001913 52003719 52004490 |
-| Not shrunk: a needless conflict, refusal or parking | 50006015 50006961 52000368 52003405 52004068 |
-| Not shrunk: reads, a value on the server, a withdrawal, the store's invariant, and too many worlds | 52004952 52005485 52007349 52006842 52003496 52006341 52006845 |
+| A needless conflict, parking or problem | 46000929 46001405 50003031 50006015 50006961 52003405 52003496 52004068 |
+| After a restore, a frozen put does not show the sum of a withdrawn add | 52007349 |
+| An add lies on no row, beneath a put that has one, after others have moved their record twice and deleted it. Only the tests' invariant notices | 52006341 |
+| A call fails with another code, or the office lacks a call that a clone has parked after the other copy saw it fail | 50001900 50003683 |
+| The model seems wrong: it counts a namesake's sum, or takes the tablet's own create for a download | 52006842 52001568 52006921 |
+| Too many worlds for the model | 52006845 |

@@ -101,8 +101,10 @@ func (v *verdicts) noteSums(r removal) {
 		}
 	}
 	if r.number > sums.through {
-		for _, e := range v.edits(ofRecord+" AND "+isShown+" AND number > ? AND number < ? AND "+isUnanswered, r.name(), sums.through, r.number) {
-			take(removal{editRow: e})
+		for _, e := range v.historyWhere(r.name(), isShown+" AND number > ? AND number < ? AND "+isUnanswered, sums.through, r.number).rows {
+			if e.Region == r.Region || e.origin == r.home() { // it may have followed the record ahead of this one
+				take(removal{editRow: e})
+			}
 		}
 		take(r)
 		sums.through = r.number

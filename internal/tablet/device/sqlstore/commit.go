@@ -60,7 +60,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		maps.Copy(staying, leaving)
 		departures := t.departures(c.Table.Name, staying)
 		table, after, before := c.Table.Name, c.After(), t.overlayState.groups
-		a := &applier{tx: t, table: table, dirty: ids{}, former: map[string]formerRow{}, models: s.models.of(c.Table.Models)}
+		a := &applier{tx: t, table: table, dirty: ids{}, successors: t.successions(table), former: map[string]formerRow{}, models: s.models.of(c.Table.Models)}
 		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
 			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
@@ -139,10 +139,11 @@ type applier struct {
 	digestChange uint64 // by the log that is being replayed
 
 	// replaced.go explains these.
-	former map[string]formerRow // by id
-	filled []record.Range
-	stage  *device.Stage // that is being applied
-	fresh  bool          // its snapshot is filling an empty range
+	successors successions
+	former     map[string]formerRow // by id
+	filled     []record.Range
+	stage      *device.Stage // that is being applied
+	fresh      bool          // its snapshot is filling an empty range
 }
 
 func (a *applier) apply(stage *device.Stage) {

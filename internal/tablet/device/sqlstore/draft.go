@@ -141,7 +141,7 @@ func (h *history) redraft() drafts {
 				seen.lay(versions.Unmarked(e.asked))
 			}
 			if own && e.Op == pb.Edit_MOVE {
-				d.moved[e.number+1] = versions.WithoutPlaceholders(seen.record())
+				d.moved[e.number+1] = seen.record()
 			}
 			d.needed[e.number], certain = true, certain && e.saved
 		}

@@ -81,6 +81,9 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources
 	}
 	w := t.newWriter(user)
 	w.forApp, w.retriedPuts, w.unjudged, w.sources, w.resolved = true, failedPuts, unjudged, sources, resolved
+	if len(retriable) == 0 && w.rejectForStranger(edits) { // a retry would lose its link to the call that it repeats
+		return
+	}
 	var retries []retry
 	linkRetry := func(call []Edit, requested bool) {
 		if retried := takeRetried(call, &retriable); retried.calls != nil {
@@ -105,6 +108,7 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources
 		edits = edits[end:]
 	}
 	w.flush()
+	w.noteEdited()
 	t.settleRetries(retries)
 	t.skipCounted(others)
 }
@@ -124,7 +128,7 @@ type writer struct {
 
 	// forms.go explains these.
 	sources  Sources
-	authors  map[device.RecordName]versions.Author
+	authors  map[device.RecordName]*recordAuthor
 	resolved map[device.RecordName][]string
 }
 
@@ -152,7 +156,7 @@ func (t *tx) newWriter(user string) *writer {
 	}
 	return &writer{
 		tx: t, author: cmp.Or(user, t.user), now: time.Now(), next: t.lastEdit() + 1, ids: t.idBase(),
-		records: map[device.RecordName]*written{}, authors: map[device.RecordName]versions.Author{},
+		records: map[device.RecordName]*written{}, authors: map[device.RecordName]*recordAuthor{},
 	}
 }
 
@@ -251,6 +255,7 @@ func (w *writer) apply(e *editRow) error {
 	if existed {
 		e.SeenIn, e.SeenAt = w.sighted(e.name(), r.copies)
 	} else if verdict.Differs() { // the call goes on with the record that its author saw, and shows wherever that is now
+		e.SeenIn, e.SeenAt = w.lastSighted(e.name(), r.copies)
 		r.set(seen.record())
 		w.redraw(e.name())
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -41,18 +43,15 @@ func (r shownRecord) Record() record.Record         { return r.record() }
 // review returns the verdict on an edit of a record that shows like this. It keeps what a put may have meant, and does not set, in a problem.
 func (w *writer) review(made Edit, now *editing) versions.Verdict {
 	name, e := made.name(), w.rebased(made, now)
-	author, known := w.authors[name]
-	if !known {
-		author = w.authorOf(name)
+	author := w.authorOf(name)
+	author.From = w.sources[made.Edit]
+	if author.Call == nil {
 		author.Start = now.record()
 	}
-	author.From = w.sources[made.Edit]
-	verdict := w.withSources(author, name, now).Review(e.Edit, shownRecord{now})
+	verdict := w.withSources(author.Author, name, now).Review(e.Edit, shownRecord{now})
 	author.Call = append(author.Call, e.Edit)
-	w.authors[name] = author
-	if verdict.Kept != nil {
-		w.newVerdicts().addProblem(&editRow{Edit: e, call: cmp.Or(w.call, w.next), author: w.author}, &pb.Outcome{Conflict: verdict.Kept}, false)
-	}
+	w.raise(e, verdict.Kept)
+	w.raise(e, verdict.Replaced)
 	if e.Op == pb.Edit_PUT && verdict.Edit == e.Edit && !verdict.SawNone { // the app knows the record now, as if it had read it
 		w.reads.Note(versions.Scope(name))
 		if author.Read.First == 0 { // its next put may be a form's, or may mean all its values again
@@ -62,7 +61,23 @@ func (w *writer) review(made Edit, now *editing) versions.Verdict {
 	return verdict
 }
 
-func (w *writer) authorOf(name device.RecordName) versions.Author {
+// raise stores a conflict, if there is one, that only the tablet has with an edit of the open call.
+func (w *writer) raise(e Edit, c *pb.Conflict) {
+	if c != nil {
+		w.newVerdicts().addProblem(&editRow{Edit: e, call: cmp.Or(w.call, w.next), author: w.author}, &pb.Outcome{Conflict: c}, false)
+	}
+}
+
+// recordAuthor is what a writer knows of the app for one record.
+type recordAuthor struct {
+	versions.Author
+	source device.RecordName // that has the record's past
+}
+
+func (w *writer) authorOf(name device.RecordName) *recordAuthor {
+	if known := w.authors[name]; known != nil {
+		return known
+	}
 	// A record that the store is moving here has its past where it comes from, and edits along the way.
 	source, before, regions := name, w.next, []string{name.Region}
 	for {
@@ -78,6 +93,14 @@ func (w *writer) authorOf(name device.RecordName) versions.Author {
 	}
 	downloaded := w.inCopy(source).record()
 	author := versions.Author{Read: w.reads.Of(versions.Scope(name)), Past: w.past(source, downloaded.Key)}
+	if w.author != Undecided {
+		author.User = xxhash.Sum64String(w.lastingIDs()(w.author))
+	}
+	if downloaded.Exists() && w.hides(name, downloaded.Key) { // it may have left the needs behind a form
+		author.Unneeded, author.Past = true, append(author.Past, versions.OfRemoved(w.reads.Now()+1)...)
+	} else if !downloaded.Exists() {
+		author.Unneeded = w.droppedAt(source) != 0
+	}
 	author.Resolves = len(w.resolved[name]) > 0
 	if slices.Contains(w.resolved[name], record.ConflictOverwrote) { // its problem has shown the app the record as of its own edit
 		author.Read = versions.Span{First: 1, Last: w.reads.Now()}
@@ -95,7 +118,56 @@ func (w *writer) authorOf(name device.RecordName) versions.Author {
 		}
 		return downloaded, drafts
 	}
-	return author
+	w.authors[name] = &recordAuthor{author, source}
+	return w.authors[name]
+}
+
+// rejectForStranger makes problems of an Apply's edits, and reports that, if one may have been made from an earlier holder of its id.
+func (w *writer) rejectForStranger(edits []Edit) bool {
+	met := map[device.RecordName]bool{}
+	for _, e := range edits {
+		author := w.authorOf(e.name()).Author
+		author.From = w.sources[e.Edit]
+		if !author.Resolves && author.MayMeetStranger(e.Edit, func() record.Record { return w.visible(e.name()) }) {
+			met[e.name()] = true
+		}
+	}
+	if len(met) == 0 {
+		return false
+	}
+	v := w.newVerdicts()
+	w.beginCall()
+	for _, e := range edits {
+		outcome := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted}}
+		if met[e.name()] {
+			outcome = &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictDeleted, Lost: e.Fields, LostPlace: e.Place}}
+		}
+		row := &editRow{Edit: e, key: record.MakeKey(e.GetPlace(), e.Id)}
+		w.fail(validate(e))
+		w.insert(row) // so that no later call has its number
+		w.deleteEdit(row)
+		v.addProblem(row, outcome, false)
+	}
+	return true
+}
+
+func (t *tx) visible(name device.RecordName) record.Record {
+	if r := t.shown(name); r.Exists() && !t.hides(name, r.Key) {
+		return r
+	}
+	return record.Record{}
+}
+
+// noteEdited tells the other users of a shared store what an Apply has done; see versions/users.go.
+func (w *writer) noteEdited() {
+	if !w.hasHadOtherUser(w.user) {
+		return
+	}
+	for name, author := range w.authors {
+		if author.Call != nil {
+			w.changePast(author.source, func(past versions.Past) versions.Past { return author.Edited(past, w.shown(name), w.tick()) })
+		}
+	}
 }
 
 // withSources allows for a form that has shown the record in a region from which another writer has since moved it.
@@ -126,7 +198,7 @@ func (w *writer) baseAsSeen(name device.RecordName, verdict versions.Verdict) *b
 }
 
 // noteUndone is for an edit that leaves the queue unsaved.
-func (v *verdicts) noteUndone(e *editRow) {
+func (v *verdicts) noteUndone(e *editRow, parked bool) {
 	if moved := (record.Record{Key: e.key, Body: e.moving}); e.Op == opArrival && v.answered.Upload != nil && v.inCopy(e.name()).key() == "" {
 		// The server has refused the move, and a form may show its record in the target.
 		v.changePast(e.name(), func(past versions.Past) versions.Past {
@@ -137,7 +209,11 @@ func (v *verdicts) noteUndone(e *editRow) {
 	for _, undone := range append(v.requestedEdits(e), e) {
 		if name := undone.name(); name.Type != request.Type && (v.removed[name] == nil || undone.Op == pb.Edit_PUT) {
 			v.changePast(name, func(past versions.Past) versions.Past {
-				return past.Undone(undone.Op == pb.Edit_PUT && v.inCopy(name).key() == "")
+				past = past.Undone(undone.Op == pb.Edit_PUT && v.inCopy(name).key() == "")
+				if undone.Op == pb.Edit_PUT && undone.RequireHash != nil && !parked {
+					past = past.Disowned(v.tick())
+				}
+				return past
 			})
 		}
 	}
@@ -155,7 +231,7 @@ func (t *tx) noteResolved(numbers []int64) map[device.RecordName][]string {
 		resolved[name] = append(resolved[name], conflict.GetCode())
 		switch {
 		case conflict.GetCode() == record.ConflictOverwrote:
-		case conflict.GetCode() == record.ConflictKeptServer:
+		case conflict.GetCode() == record.ConflictKeptServer, conflict.GetCode() == record.ConflictRemoved:
 			unapplied = &pb.Edit{Op: pb.Edit_PATCH, Fields: conflict.Lost, Place: conflict.LostPlace}
 			if p.epoch == 0 {
 				tell = versions.Past.Warned

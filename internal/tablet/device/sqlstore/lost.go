@@ -35,8 +35,8 @@ func (t *tx) mayHaveMovedWith(e *editRow, v *view) bool {
 	if v.region == e.home() || e.heldIn != 0 || v.group.Epoch == 0 || v.group.Epoch == t.epoch() || e.saved && e.epoch <= v.group.Epoch {
 		return false
 	}
-	// One that has never had a receipt stays in view. It may have been sent only to the restored cluster.
-	return t.number("SELECT 1 FROM sendings WHERE number = ? AND region != ? AND (position OR ?)", e.number, v.region, e.saved) == 1
+	// Of one that had no receipt, the download of that row has asked whether it had applied; see device/reached.go.
+	return t.number("SELECT 1 FROM sendings WHERE number = ? AND region != ? AND (position OR ?)", e.number, v.region, e.saved && (e.contested || e.applied.Epoch != 0)) == 1
 }
 
 // lostWith returns the saved edits that a cluster lacks if it lacks an upload: its own, and those that had applied in it and are in no other.

@@ -9,6 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -245,7 +246,7 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 		o.views[region].last = true
 	}
 	o.cameFrom = h.cameFrom(o.views)
-	leaving, staying, begun := map[int64]view{}, map[int64]bool{}, map[*view]bool{}
+	leaving, staying, begun, standing := map[int64]view{}, map[int64]bool{}, map[*view]bool{}, map[*view]bool{}
 	together := companions{history: h}
 	for _, e := range h.rows {
 		v := together.place(e, cmp.Or(o.views[reunited[e.number]], o.views[joined[e.number]], o.viewOf(e)))
@@ -276,6 +277,7 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 		switch {
 		case held || e.number <= v.through && e.Op != opArrival && e.Op != opDeparture:
 		case e.Op == opDeparture && (v.awaited != "" || v.last):
+			standing[v] = !v.last
 		case e.Op == opDeparture:
 			v.restart(record.Record{}, 0)
 			v.left = device.Group{Epoch: e.epoch, Position: max(e.position, v.left.Position)}
@@ -303,6 +305,11 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 			}
 		}
 	}
+	for v, stands := range standing { // a row that its record has left stays only for edits
+		if stands && len(v.laid) == 0 {
+			v.restart(record.Record{}, 0)
+		}
+	}
 	return o
 }
 
@@ -315,7 +322,7 @@ func (h *history) arrive(v *view, arrival *editRow, source view, seen record.Rec
 	case !arrival.saved && v.exists(): // it has left the source for here already
 		return
 	case seen.Exists():
-		v.restart(seen, 0)
+		v.restart(versions.WithoutPlaceholders(seen, arrival.moving), 0)
 		v.blurred = true
 	case arrival.moving != nil:
 		v.restart(record.Record{Key: arrival.key, Body: arrival.moving}, arrival.movingThrough)

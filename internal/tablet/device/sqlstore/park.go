@@ -21,6 +21,9 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {
 				shared := v.lastShared()
+				if e.Op == pb.Edit_PUT && e.RequireHash != nil { // if it has failed, the record that has the id is another
+					shared = v.lastEdit()
+				}
 				for _, name := range e.names() {
 					dependents = append(dependents, v.unsentCalls(name, e.number, shared)...)
 					v.suspect(v.unsentCalls(name, max(e.number, shared), v.lastEdit()))

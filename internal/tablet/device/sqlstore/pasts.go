@@ -18,6 +18,8 @@ CREATE INDEX IF NOT EXISTS pasts_removed ON pasts (removed) WHERE removed IS NOT
 CREATE TABLE IF NOT EXISTS range_events (
   of_table INTEGER, low BLOB, high BLOB, kind INTEGER, moment INTEGER NOT NULL, listed INTEGER NOT NULL, PRIMARY KEY (of_table, low, high, kind)
 ) WITHOUT ROWID;
+-- The records that have left with a need after the app may have read them.
+CREATE TABLE IF NOT EXISTS dropped (record INTEGER PRIMARY KEY, removed INTEGER NOT NULL);
 -- A Bloom filter of the removed records whose pasts have been forgotten.
 CREATE TABLE IF NOT EXISTS long_removed (word INTEGER PRIMARY KEY, bits INTEGER NOT NULL);`
 
@@ -27,8 +29,9 @@ const (
 	readsUntilSetting  = "moment of reads"
 	longRemovedSetting = "moment of long_removed"
 
-	mostRangeEvents = 4096   // of one table. Then they count for all of it
-	mostRemoved     = 10_000 // that have a past of their own
+	mostRangeEvents = 4096    // of one table. Then they count for all of it
+	mostRemoved     = 10_000  // that have a past of their own
+	mostDropped     = 250_000 // that are told apart from others exactly, in about 20 bytes each
 	filterBits      = 1 << 24
 )
 
@@ -108,6 +111,11 @@ func (t *tx) past(name device.RecordName, key record.Key) (p versions.Past) {
 	for r := range t.rows("SELECT events FROM pasts WHERE record = ?", hash) {
 		p, found = versions.DecodePast(r.ColumnRawBlob(0), t.reads.Now()+1), true
 	}
+	if !found {
+		if by := t.droppedAt(name); by != 0 {
+			p, found = versions.OfRemoved(by), true
+		}
+	}
 	const filtered = "SELECT count(*) FROM long_removed a, long_removed b WHERE a.word = ?1 >> 6 AND a.bits >> (?1 & 63) & 1 AND b.word = ?2 >> 6 AND b.bits >> (?2 & 63) & 1"
 	if bits := bitsOf(hash); !found && t.number(filtered, bits[0], bits[1]) == 1 {
 		by := t.moment()
@@ -122,6 +130,10 @@ func (t *tx) past(name device.RecordName, key record.Key) (p versions.Past) {
 		p = p.With(versions.Kind(r.ColumnInt(0)), versions.When{Moment: versions.Moment(r.ColumnInt64(1)), Listed: r.ColumnInt64(2)})
 	}
 	return p
+}
+
+func (t *tx) droppedAt(name device.RecordName) versions.Moment {
+	return versions.Moment(t.number("SELECT removed FROM dropped WHERE record = ?", hashOf(name)))
 }
 
 func bitsOf(hash uint64) [2]uint64 { return [2]uint64{hash % filterBits, hash >> 32 % filterBits} }
@@ -149,21 +161,21 @@ func (t *tx) changePast(name device.RecordName, change func(versions.Past) versi
 	t.savePast(name, key, change(t.past(name, key)))
 }
 
-// forgetPasts is for rows that leave with a need. An event of their range takes the place of their pasts.
+// forgetPasts is for rows that leave with a need. A form may still show one, which may then be deleted, or come back at any place.
 func (t *tx) forgetPasts(where string, args ...any) {
-	if t.number("SELECT 1 FROM pasts") == 0 {
-		return
-	}
 	for _, name := range t.names("SELECT region, type, id FROM stored WHERE "+where, args...) {
 		t.exec("DELETE FROM pasts WHERE record = ?", hashOf(name))
+		if t.reads.Of(versions.Scope(name)).First != 0 {
+			t.exec("REPLACE INTO dropped VALUES (?, ?)", hashOf(name), int64(t.tick().Moment))
+		}
 	}
 }
 
-// boundRemoved moves the removed records beyond the bound to the filter.
-func (t *tx) boundRemoved() {
-	const oldest = "DELETE FROM pasts WHERE record IN (SELECT record FROM pasts WHERE removed IS NOT NULL ORDER BY removed DESC LIMIT -1 OFFSET ?) RETURNING record"
+// boundRemoved moves the oldest removed records of the table "pasts" or "dropped" to the filter.
+func (t *tx) boundRemoved(table string, most int) {
+	oldest := "DELETE FROM " + table + " WHERE record IN (SELECT record FROM " + table + " WHERE removed IS NOT NULL ORDER BY removed DESC LIMIT -1 OFFSET ?) RETURNING record"
 	words := map[uint64]uint64{}
-	for r := range t.rows(oldest, mostRemoved) {
+	for r := range t.rows(oldest, most) {
 		for _, bit := range bitsOf(r.unsigned(0)) {
 			words[bit>>6] |= 1 << (bit & 63)
 		}

@@ -37,7 +37,7 @@ func (s *Store) reconcile() error {
 		lost = append(lost, t.dropUndecodable("late", "edit")...)
 		lost = append(lost, t.recheckRequests()...)
 		t.script("UPDATE edits SET base = NULL; UPDATE late SET base = NULL; DELETE FROM bases") // any may have lost an edit that lay on it
-		if slices.ContainsFunc([]string{dbfile.Anything, "groups", "pasts", "range_events", "long_removed"}, func(table string) bool { return slices.Contains(lost, table) }) {
+		if slices.ContainsFunc([]string{dbfile.Anything, "groups", "pasts", "dropped", "range_events", "long_removed"}, func(table string) bool { return slices.Contains(lost, table) }) {
 			t.noteRange(record.Table{}, record.Range{}, versions.Forgotten)
 		}
 		if slices.Contains(lost, dbfile.Anything) { // the app may have read more than the store now knows

@@ -5,6 +5,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/versions"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -46,7 +47,7 @@ func (a *applier) noteSnapshot(keys record.Range) {
 func (a *applier) noteInserted(id string, r record.Record) {
 	if known, found := a.former[id]; found && sameRecord(known.Record, r) && !a.dirty[id] {
 		delete(a.former, id)
-	} else if !found && (!a.fresh || a.dirty[id]) {
+	} else if !found && (!a.fresh || a.dirty[id] || a.successors.names(id)) {
 		a.noteFormer(id, record.Record{})
 	}
 }
@@ -58,6 +59,9 @@ func (a *applier) notePasts(c *device.Commit) {
 	}
 	for _, keys := range c.Drop {
 		a.noteRange(a.table, keys, versions.Forgotten)
+	}
+	if len(c.Drop) > 0 && a.number("SELECT count(*) FROM dropped") > mostDropped {
+		a.boundRemoved("dropped", mostDropped*9/10)
 	}
 }
 
@@ -83,6 +87,10 @@ func (a *applier) noteDownloads(c *device.Commit) {
 		if len(rows) > 0 && !rows[0].departed {
 			d.After = rows[0].Record
 		}
+		brings := func(s *device.Stage) bool { return s.Goal.Range.Contains(d.After.Key) }
+		if !d.Before.Exists() && d.After.Exists() && !slices.ContainsFunc(c.Apply, brings) { // it has only passed through this commit's groups
+			continue
+		}
 		group, _ := c.Table.Groups.Covering(d.Before.Key)
 		if !d.Before.Exists() && len(rows) > 1 { // it has come from a group that is behind
 			d.Before, group = rows[1].Record, rows[1].group
@@ -92,6 +100,7 @@ func (a *applier) noteDownloads(c *device.Commit) {
 			key = d.After.Key
 		}
 		past := a.past(name, key)
+		succeeded := d.After.Exists() && (d.Before.Exists() || past.HasHadRecord()) && a.bringsSuccessor(name, rows[0], c.Table.Groups, group)
 		d.Expected = d.Before
 		if a.dirty[id] {
 			past = a.withOwnEdits(name, &d, past, group, former.stage.Goal)
@@ -103,7 +112,13 @@ func (a *applier) noteDownloads(c *device.Commit) {
 			d.After = d.Expected // its own edit has taken it to a group that is still to come
 		}
 		if d.Own != nil || !sameRecord(d.Before, d.After) {
-			a.savePast(name, d.After.Key, past.After(d, when))
+			past = past.After(d, when)
+			if succeeded {
+				past = past.Succeeded(when)
+			} else if d.Expected.Exists() && d.Before.Exists() && !d.After.Exists() {
+				past = past.Lost(group.Epoch, group.Position, when)
+			}
+			a.savePast(name, d.After.Key, past)
 			removed = removed || !d.After.Exists()
 		}
 	}
@@ -111,8 +126,21 @@ func (a *applier) noteDownloads(c *device.Commit) {
 		a.noteRange(a.table, keys, versions.Arrived)
 	}
 	if removed {
-		a.boundRemoved()
+		a.boundRemoved("pasts", mostRemoved)
 	}
+}
+
+// bringsSuccessor reports whether a row's record has taken its id since the groups that the commit replaces, other than by the store's own edit.
+func (a *applier) bringsSuccessor(name device.RecordName, row copied, before device.Groups, left device.Group) bool {
+	at := max(a.successors.bySum[wire.IDSum(name.ID)], a.successors.any)
+	if at == 0 || at > row.group.Position {
+		return false
+	}
+	if left.Epoch == 0 {
+		left, _ = before.Covering(row.Key)
+	}
+	own := a.number("SELECT 1 FROM edits WHERE "+ofRecord+" AND "+mayReplace+" AND op != ? AND epoch = ? AND position >= ?", name, int(pb.Edit_DELETE), row.group.Epoch, at)
+	return own == 0 && !left.Holds(row.group.Epoch, at)
 }
 
 // withOwnEdits gives a download the edits that it has brought. It returns the record's past, which a move brings from its source.

@@ -53,7 +53,7 @@ func (w *writer) rebased(e Edit, now *editing) Edit {
 		return fieldOf(failed.draft, sumPrefix+f.Name) != nil && now.fields().Get(f.Name).Fingerprint() != fieldOf(failed.draft, f.Name).GetSeen()
 	}
 	changed := slices.DeleteFunc(slices.Clone(failed.draft.Fields), func(f *pb.Field) bool {
-		return f.Name == placeName || strings.HasPrefix(f.Name, sumPrefix) || outdatedSum(f) || onlyCarried(f) || versions.RemovesUnseen(f)
+		return f.Name == placeName || strings.HasPrefix(f.Name, sumPrefix) || outdatedSum(f) || onlyCarried(f) || versions.MayBeUnmeant(f)
 	})
 	revised := record.MakeBody(failed.made.Fields).Changes(asked)
 	body := now.record().Body.Patched(record.MakeBody(changed)).Patched(record.MakeBody(revised))
@@ -64,15 +64,13 @@ func (w *writer) rebased(e Edit, now *editing) Edit {
 		sets := func(f *pb.Field) bool { return f.Name == sum.Field }
 		return !slices.ContainsFunc(changed, sets) || slices.ContainsFunc(revised, sets)
 	})
-	if seen := failed.draft.SeenPlace; seen != nil && put.GetPlace() == *seen && fieldOf(failed.draft, placeName) == nil {
-		if put.Place != nil && *put.Place != now.key().Place() {
-			unapplied.LostPlace = put.Place
-		}
-		put.Place = nil
+	if seen := failed.draft.SeenPlace; seen != nil && put.Place != nil && *put.Place == *seen && fieldOf(failed.draft, placeName) == nil && *seen != now.key().Place() {
+		unapplied.LostPlace, put.Place = put.Place, nil
 	}
-	inDoubt := func(f *pb.Field) bool { return outdatedSum(f) || versions.RemovesUnseen(fieldOf(failed.draft, f.Name)) }
-	if len(revised) > 0 && (len(unapplied.Lost) > 0 || unapplied.LostPlace != nil) || slices.ContainsFunc(unapplied.Lost, inDoubt) {
-		w.newVerdicts().addProblem(&editRow{Edit: e, call: cmp.Or(w.call, w.next), author: w.author}, &pb.Outcome{Conflict: unapplied}, false)
+	unsure := len(revised) > 0 || slices.ContainsFunc(failed.draft.Fields, versions.MayBeUnmeant)
+	inDoubt := func(f *pb.Field) bool { return outdatedSum(f) || versions.MayBeUnmeant(fieldOf(failed.draft, f.Name)) }
+	if len(revised) > 0 && len(unapplied.Lost) > 0 || unsure && unapplied.LostPlace != nil || slices.ContainsFunc(unapplied.Lost, inDoubt) {
+		w.raise(e, unapplied)
 	}
 	return Edit{e.Region, put}
 }
@@ -116,8 +114,13 @@ func (e *editRow) inheritField(draft *pb.Edit, f *pb.Field) {
 	}
 }
 
-// wishes has the fields that a record's removed edits were to set, and its place, each with the first such edit's number.
-type wishes map[string]int64
+// wishes has what a record's removed edits were to do to each field, and to its place.
+type wishes map[string][]wish
+
+type wish struct {
+	edit  int64
+	value *uint64 // its fingerprint, if that is known
+}
 
 func (v *verdicts) noteWishes(e *editRow) {
 	w := v.wished[e.name()]
@@ -125,26 +128,31 @@ func (v *verdicts) noteWishes(e *editRow) {
 		w = wishes{}
 		v.wished[e.name()] = w
 	}
-	note := func(name string) { w[name] = min(cmp.Or(w[name], e.number), e.number) }
+	note := func(name string, value *uint64) { w[name] = append(w[name], wish{e.number, value}) }
 	if e.Place != nil && *e.Place != e.GetSeenPlace() {
-		note(placeName)
+		note(placeName, nil)
 	}
 	for _, f := range e.Fields {
 		if !e.accumulates() && !onlyCarried(f) {
-			note(f.Name)
+			note(f.Name, new(fingerprintOf(f)))
 		}
 	}
 	if e.replaces() && e.outline != nil {
-		for name := range v.changes(e) {
-			note(name)
+		for name, c := range v.changes(e) {
+			note(name, c.After)
 		}
 	}
 }
 
 func (w wishes) leaveTo(put *editRow, draft *pb.Edit) {
 	for _, name := range slices.Sorted(maps.Keys(w)) {
+		// A put that has another value has not taken it from them: it may have been made on a row that lacked them.
+		asked := (&editRow{asked: cmp.Or(put.asked, put.Edit.Edit)}).askedFor(name)
+		shared := func(o wish) bool {
+			return o.edit < put.number && (o.value == nil || asked != nil && *o.value == fingerprintOf(asked))
+		}
 		switch f := (&pb.Field{Name: name}); {
-		case w[name] >= put.number:
+		case !slices.ContainsFunc(w[name], shared):
 		case name != placeName:
 			put.inheritField(draft, f)
 		case fieldOf(draft, name) == nil:

@@ -29,6 +29,18 @@ func (t *tx) sighted(name device.RecordName, copies []copied) (epoch, position u
 	return at.Epoch, uint64(at.Position)
 }
 
+// lastSighted is sighted for a record that a form may show, and that reads no longer do.
+func (w *writer) lastSighted(name device.RecordName, copies []copied) (epoch, position uint64) {
+	switch author := w.authorOf(name); {
+	case len(copies) > 0:
+		return w.sighted(name, copies)
+	case author.Unneeded && !author.Past.EndsRemoved(): // the store has forgotten when, so any end of the id counts
+		return w.epoch(), 1
+	default:
+		return author.Past.LastSighted()
+	}
+}
+
 // mayReplace is true of the puts, deletes and arrivals that are shown. The index keeps a long queue of other edits from being read for each.
 const (
 	mayReplace     = "settled = 0 AND op IN (-1, 0, 2)"

@@ -259,7 +259,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		}
 	}
 	v.deleteEdit(e)
-	v.noteUndone(e)
+	v.noteUndone(e, parked)
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{editRow: e, parked: parked})
 		v.noteWishes(e)

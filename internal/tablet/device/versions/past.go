@@ -17,6 +17,7 @@ type event struct {
 	kind  Kind
 	field string
 	was   uint64 // the fingerprint that it has replaced
+	by    uint64 // for the last three kinds
 }
 
 // When dates an event.
@@ -39,7 +40,14 @@ const (
 	removed                   // it has deleted the record or moved it away, or its create has been undone
 	told                      // the app has resolved a conflict with the events up to this moment
 	warned                    // likewise, but the tablet alone had raised it, and so it has not met the other writer's value
+	succeeded                 // another record has taken the id; see strangers.go
+	disowned                  // the store's own create of a new record has failed, so that any record with the id is another
+	sighted                   // the copy has lost the record, which had its id at the position was of the epoch by
+	userSet                   // by one user of a shared store; see users.go
+	userGrown                 // likewise, by adds or appends
 )
+
+func (k Kind) hasValue() bool { return k == replaced || k == grown || k >= sighted }
 
 // A Past has at most so many events, and so many values of one field. Those before count as unknown, which can only cause a conflict.
 const (
@@ -56,32 +64,37 @@ func (p Past) Latest() (latest Moment) {
 }
 
 // With returns the past with an event of every field.
-func (p Past) With(kind Kind, when When) Past { return p.with(event{when, kind, every, absent}) }
+func (p Past) With(kind Kind, when When) Past {
+	return p.with(event{When: when, kind: kind, field: every})
+}
 
 // OfRemoved returns the past of a record of which nothing is known but that it had gone by some moment.
 func OfRemoved(by Moment) Past {
-	return Past{{When{Moment: by}, replaced, existence, present}}.With(Forgotten, When{Moment: by})
+	return Past{{When: When{Moment: by}, kind: replaced, field: existence, was: present}}.With(Forgotten, When{Moment: by})
 }
 
 func (p Past) with(next event) Past {
 	var values []int
 	p = slices.DeleteFunc(p, func(e event) bool {
-		return next.kind == set && (next.field == every || e.field == next.field) || e.field == next.field && e.kind == next.kind && e.kind >= undone
+		replaces := next.kind == set && (next.field == every || e.field == next.field) || e.field == next.field && e.kind == next.kind && e.kind >= undone
+		return replaces && e.kind < userSet
 	})
 	p = append(p, next)
 	for i, e := range p {
-		if e.field == next.field && (e.kind == replaced || e.kind == grown) {
+		if e.field == next.field && e.kind.hasValue() && (e.kind >= userSet) == (next.kind >= userSet) {
 			values = append(values, i)
 		}
 	}
 	if len(values) > mostValues {
 		if second := &p[values[1]]; p[values[0]].kind == replaced {
 			second.kind, second.was = replaced, unknown
+		} else if second.kind >= userSet {
+			second.by, second.was = 0, unknown
 		}
 		p = slices.Delete(p, values[0], values[0]+1)
 	}
 	if len(p) > mostEvents {
-		p = append(Past{{When{p[:mostEvents/2].Latest(), p[mostEvents/2].Listed}, Forgotten, every, absent}}, p[mostEvents/2:]...)
+		p = append(Past{{When: When{p[:mostEvents/2].Latest(), p[mostEvents/2].Listed}, kind: Forgotten, field: every}}, p[mostEvents/2:]...)
 	}
 	return p
 }
@@ -97,7 +110,7 @@ type Download struct {
 func (p Past) After(d Download, when When) Past {
 	note := func(kind Kind, field string, was uint64) {
 		if field != request.MarksField {
-			p = p.with(event{when, kind, field, was})
+			p = p.with(event{When: when, kind: kind, field: field, was: was})
 		}
 	}
 	exists, counted := d.Before.Exists(), map[string]bool{}
@@ -110,8 +123,13 @@ func (p Past) After(d Download, when When) Past {
 				note(set, place, absent)
 			}
 		case replacesAll(e, exists):
+			var kept Past
+			if exists && keepsPlace(e) {
+				kept = p.ofPlace()
+			}
 			exists = e.Op == pb.Edit_PUT
 			note(set, every, absent)
+			p = append(p, kept...)
 		case exists:
 			for _, field := range fieldsOf(e) {
 				if field != place && record.Accumulates(e) {
@@ -154,7 +172,9 @@ func (p Past) After(d Download, when When) Past {
 }
 
 // MovedHere returns the past that a record has in the target of the store's own move, given the one in its source.
-func (p Past) MovedHere(when When) Past { return p.with(event{when, set, existence, absent}) }
+func (p Past) MovedHere(when When) Past {
+	return p.with(event{When: when, kind: set, field: existence})
+}
 
 // NotRemoved returns the past after a restore has lost the store's own move or delete.
 func (p Past) NotRemoved() Past {
@@ -177,6 +197,21 @@ func (p Past) Behind(source Past) Past {
 // replacesAll reports whether a draft leaves nothing of what its record was.
 func replacesAll(e *pb.Edit, exists bool) bool {
 	return e.Op == pb.Edit_DELETE || e.Op == pb.Edit_PUT && (!exists || e.SeenHash == nil)
+}
+
+func keepsPlace(e *pb.Edit) bool { return e.Op == pb.Edit_PUT && e.Place == nil }
+
+// ofPlace returns the events that have left the place in doubt.
+func (p Past) ofPlace() (events Past) {
+	for _, e := range p {
+		if e.kind == Forgotten {
+			e.kind, e.field, e.was = replaced, place, unknown
+		}
+		if e.field == place && e.kind != set && e.kind < userSet {
+			events = append(events, e)
+		}
+	}
+	return events
 }
 
 // repeats reports whether an edit gives a field the value that it has. Another writer's value stays theirs then, since no conflict keeps it.
@@ -243,6 +278,10 @@ type doubt struct {
 	values []uint64
 	only   bool   // there is one, and the app has read no later one
 	latest Moment // of the changes
+}
+
+func (d doubt) mayBe(value uint64) bool {
+	return slices.Contains(d.values, value) || slices.Contains(d.values, unknown)
 }
 
 // doubt counts the time before the record had arrived only for an edit that may create it, or if the store itself had removed one before.
@@ -322,8 +361,11 @@ func (p Past) Encode() (data []byte) {
 	for _, e := range p {
 		data = binary.AppendUvarint(binary.AppendUvarint(append(data, byte(e.kind)), uint64(e.Moment)), uint64(e.Listed))
 		data = record.AppendBytes(data, e.field)
-		if e.kind == replaced || e.kind == grown {
+		if e.kind.hasValue() {
 			data = binary.LittleEndian.AppendUint64(data, e.was)
+		}
+		if e.kind >= sighted {
+			data = binary.LittleEndian.AppendUint64(data, e.by)
 		}
 	}
 	return append(data, pastEnd)
@@ -342,8 +384,11 @@ func DecodePast(data []byte, now Moment) (p Past) {
 			break
 		}
 		e := event{kind: Kind(kind), When: When{Moment(s.Uvarint()), int64(s.Uvarint())}, field: string(s.Bytes())}
-		if e.kind == replaced || e.kind == grown {
+		if e.kind.hasValue() {
 			e.was = s.Uint64()
+		}
+		if e.kind >= sighted {
+			e.by = s.Uint64()
 		}
 		p = append(p, e)
 	}

@@ -36,15 +36,19 @@ func Fingerprint(f record.Field) uint64 {
 	return f.Fingerprint()
 }
 
-// RemovesUnseen reports whether a draft removes a field that its author may never have seen, as that of a put which may be a create does.
-func RemovesUnseen(f *pb.Field) bool { return f.GetKind() == pb.Field_ABSENT && f.GetSeen() == unknown }
+// MayBeUnmeant reports whether a put's author may have left a field of its draft as the form showed it, or never have seen the one that it removes.
+func MayBeUnmeant(f *pb.Field) bool {
+	return f != nil && (f.GetSeen() == unmeant || f.Kind == pb.Field_ABSENT && f.GetSeen() == unknown)
+}
 
-// WithoutPlaceholders returns a record that is fit to be shown.
-func WithoutPlaceholders(r record.Record) record.Record {
+// WithoutPlaceholders returns a record that is fit to be shown. It takes those fields from one that has been.
+func WithoutPlaceholders(r record.Record, shown record.Body) record.Record {
 	var kept record.Body
 	for f := range r.Body.Fields() {
 		if _, is := parsePlaceholder(f); !is {
 			kept = kept.With(f)
+		} else if known := shown.Get(string(f.Name)); known.Kind != pb.Field_ABSENT {
+			kept = kept.With(known)
 		}
 	}
 	return record.Record{Key: r.Key, Body: kept}

@@ -20,7 +20,8 @@ func newQueue(downloaded record.Record, edits []*pb.Edit) *queue {
 	q := &queue{downloaded: downloaded, edits: edits, set: map[string]bool{}, last: map[string]uint64{}}
 	touched := map[string]bool{}
 	for _, e := range edits {
-		q.set[every] = q.set[every] || replacesAll(e, downloaded.Exists())
+		whole := replacesAll(e, downloaded.Exists())
+		q.set[every], q.set[place] = q.set[every] || whole, q.set[place] || whole && !(downloaded.Exists() && keepsPlace(e))
 		q.removed = e.Op == pb.Edit_DELETE || e.Op == pb.Edit_MOVE || q.removed && e.Op != pb.Edit_PUT
 		for _, f := range e.Fields {
 			if !record.Accumulates(e) {
@@ -36,7 +37,7 @@ func newQueue(downloaded record.Record, edits []*pb.Edit) *queue {
 }
 
 // sets reports whether the edits leave nothing of a field's downloaded value.
-func (q *queue) sets(field string) bool { return q.set[every] || q.set[field] }
+func (q *queue) sets(field string) bool { return q.set[every] && field != place || q.set[field] }
 
 // hasGrown reports whether a field had this fingerprint before one of the adds and appends.
 func (q *queue) hasGrown(field string, was uint64) bool {

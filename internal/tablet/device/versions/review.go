@@ -15,10 +15,13 @@ import (
 // Author is what is known of the app that edits a record.
 type Author struct {
 	From  *Version // that the edit names, or nil
+	User  uint64   // a hash of the name, or 0 if that is not known
 	Read  Span
 	Past  Past
 	Start record.Record // as it was shown when the call began
 	Call  []*pb.Edit    // its earlier edits of the record in the same call, which it knows of whatever version it names
+	// Unneeded says that the record has been held, and is outside the needs now.
+	Unneeded bool
 	// Resolves says that the edit comes with the resolution of a problem of its record.
 	Resolves bool
 	// Queued returns the record as it was downloaded, and the drafts that lie on it. It is called only if there is a doubt.
@@ -34,9 +37,11 @@ type Shown interface {
 
 // Verdict is how an edit is to be queued.
 type Verdict struct {
-	Edit    *pb.Edit     // a put has the record's values in the fields that its author may not have meant to change
-	Kept    *pb.Conflict // its own values for those, unless it is certain that they were not meant
-	SawNone bool         // its author saw no record
+	Edit *pb.Edit     // a put has the record's values in the fields that its author may not have meant to change
+	Kept *pb.Conflict // its own values for those, unless it is certain that they were not meant
+	// Replaced has values that the edit replaces with no conflict on the server, since the app has dismissed one with them. Its form may still lack them.
+	Replaced *pb.Conflict
+	SawNone  bool // its author saw no record
 	// MayCreate says that a put which goes as a patch may have been meant for a new record, and so must not follow one that has moved.
 	MayCreate bool
 	Doubted   bool // a download may be news to its author, if only beneath the queued edits
@@ -86,6 +91,8 @@ func (a Author) Review(e *pb.Edit, now Shown) Verdict {
 		for _, field := range fieldsOf(e) {
 			if field == place || !record.Accumulates(e) {
 				r.claim(field, r.doubt(field, false), field)
+			} else if r.printNow(field) == absent {
+				r.claimRemoved(field)
 			}
 		}
 	}
@@ -116,16 +123,11 @@ func (r *review) earlier(field string, creates bool) doubt {
 
 // doubt is earlier for a field that another writer has changed since, and otherwise empty.
 func (r *review) doubt(field string, creates bool) doubt {
-	d := r.earlier(field, creates)
-	if len(d.values) == 0 {
-		return doubt{}
-	}
-	now := r.printNow(field)
-	switch {
-	case !slices.ContainsFunc(d.values, func(v uint64) bool { return v != now }):
+	switch d := r.earlier(field, creates); {
+	case !slices.ContainsFunc(d.values, func(v uint64) bool { return v != r.printNow(field) }):
 	case slices.ContainsFunc(r.Edit.Require, func(f *pb.Field) bool { return f.Name == field }): // its condition names the value
 	case r.From != nil && d.values[0] == printOf(r.Start, field):
-	case field == existence && now == absent:
+	case field == existence && r.printNow(field) == absent:
 		if !r.queued().removed && (r.From == nil || len(r.queued().edits) > 0 || r.Past.lastOfExistence().kind != removed) {
 			return d
 		}
@@ -145,9 +147,35 @@ func (r *review) isTold(d doubt, about string) bool {
 
 // claim has the edit say that it saw an earlier value of a field, unless the app has been told of a conflict about that.
 func (r *review) claim(field string, d doubt, about string) {
-	if len(d.values) > 0 && !r.isTold(d, about) {
+	switch {
+	case len(d.values) == 0:
+	case !r.isTold(d, about):
+		r.see(field, d)
+	case field == about && !repeats(r.Edit, field, r.now.Record()):
+		r.replace(field)
+	}
+}
+
+// claimRemoved has an add or an append say that it saw a field which has gone since. It destroys nothing, so a forgotten past is no reason.
+func (r *review) claimRemoved(field string) {
+	d := r.doubt(field, false)
+	if slices.ContainsFunc(d.values, func(v uint64) bool { return v != absent && v != unknown }) && !r.isTold(d, field) {
 		r.see(field, d)
 	}
+}
+
+// replace keeps a value that the edit is let replace because of a problem, unless the edit is the answer to that.
+func (r *review) replace(field string) {
+	if r.Resolves {
+		return
+	}
+	r.Replaced = cmp.Or(r.Replaced, &pb.Conflict{Code: record.ConflictOverwrote})
+	if field == place {
+		r.Replaced.LostPlace = new(r.now.Key().Place())
+		return
+	}
+	held := r.now.Get(field)
+	r.Replaced.Lost = append(r.Replaced.Lost, &pb.Field{Name: field, Kind: held.Kind, Value: slices.Clone(held.Value)})
 }
 
 func (r *review) see(field string, d doubt) {
@@ -176,8 +204,13 @@ func (r *review) put() {
 		if r.From != nil && r.From.prints[field] == value && !touches(r.Call, field) {
 			return true, false
 		}
-		d := r.doubt(field, true)
+		d, others := r.doubt(field, true), r.ofOtherUsers(field)
 		switch isTold := r.isTold(d, field); {
+		case slices.Contains(others.values, value) && !slices.Contains(d.values, value):
+			if r.Past.until(warned, field) < others.latest {
+				return true, !others.only
+			}
+			r.replace(field)
 		case !slices.Contains(d.values, value) || isTold && r.Resolves:
 			r.claim(field, d, field)
 		case isTold || r.From == nil && r.Past.until(warned, field) >= d.latest: // the app insists, or has saved the same form again
@@ -239,19 +272,24 @@ func (r *review) putOfNone() {
 		}
 		return
 	}
+	if r.From == nil && r.Unneeded && !r.Past.EndsRemoved() { // it merges like a create, but needs a record to merge with
+		r.place = new(r.Edit.GetPlace())
+		return
+	}
 	r.MayCreate = r.From == nil
 	asked := record.Record{Key: record.MakeKey(r.Edit.GetPlace(), r.Edit.Id), Body: record.MakeBody(r.Edit.Fields)}
 	for _, field := range r.fields(asked.Body) {
 		d := r.earlier(field, false)
-		if r.MayCreate { // should the record be back, a create must not change it without a conflict
-			d = doubt{}
-		}
 		own, isOwn := r.queued().last[field]
 		switch unchanged := slices.Equal(d.values, []uint64{printOf(asked, field)}); {
 		case isOwn && r.From != nil && field != place && own != printOf(asked, field):
 			r.see(field, doubt{values: []uint64{own}, only: true})
-		case unchanged && field == place:
+		case field == place && (unchanged || r.MayCreate && d.mayBe(printOf(asked, field))):
 			r.place = new(asked.Key.Place())
+		case r.MayCreate && field != place && d.mayBe(printOf(asked, field)): // should the record be back, a create must not change it without a conflict
+			r.unseen = append(r.unseen, placeholder(field, unmeant))
+		case r.MayCreate:
+			r.see(field, doubt{})
 		case unchanged:
 			if f := asked.Body.Get(field); f.Kind != pb.Field_ABSENT {
 				r.unseen = append(r.unseen, f.Proto())

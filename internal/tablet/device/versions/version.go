@@ -23,11 +23,12 @@ const (
 	every     = "\x00*"
 )
 
-// Fingerprints of no value, of a record's existence, and of a value that has been forgotten.
+// Fingerprints of no value, of a record's existence, of a value that has been forgotten, and of one that may be the edit's own.
 const (
 	absent uint64 = iota
 	present
 	unknown
+	unmeant
 )
 
 // None is the text of the version in which there is no record.

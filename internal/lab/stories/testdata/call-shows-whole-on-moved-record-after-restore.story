@@ -1,4 +1,4 @@
-# The row in B is of the lost epoch, and the tablet cannot tell whether it has the add. So it shows only the append.
+# The sync that brought the row in B has found that the call had not applied, so all of it shows there.
 backup 1
 add x n=5; append x log=v
 sync until request 1
@@ -7,6 +7,6 @@ user ben
 office add x n=100
 office move x B
 sync
-restore 1 # trigger
+restore 1
 user ana
 sync until receipt 1
