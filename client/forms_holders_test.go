@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -57,6 +58,16 @@ func TestAFormDoesNotReachARecordThatHasTakenItsID(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestAFormsPhotoDoesNotReachARecordThatHasTakenItsID(t *testing.T) {
+	site, a := withOrder(t)
+	a.open(seventeen)
+	officeDeletes(site)
+	anotherTakesTheID(site)
+	_, err := a.sync().Attach(seventeen, "photo", "mine.jpg", strings.NewReader("mine"))
+	must(t, err)
+	a.sync().want(seventeen, `problem p {"customer":"another"}`)
 }
 
 func TestAFormOfTheNewHolderOfAnIDMeetsNoProblem(t *testing.T) {

@@ -35,6 +35,6 @@ func TestEditsThatNeitherTheBackupNorTheStoreHasAreAProblem(t *testing.T) {
 		t.Errorf("it says %q", problem.Message)
 	}
 	must(t, ana.Resolve(problem.ID))
-	ana.applyAsShown(addHours(1)).sync().wantProblems()
+	ana.apply(addHours(1)).sync().wantProblems()
 	ana.want(seventeen, `synced p {"hours":1,"status":"open"}`)
 }

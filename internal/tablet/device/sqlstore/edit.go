@@ -65,12 +65,13 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 // ApplyWith is Apply with a ticket, and the versions that the edits name.
 func (s *Store) ApplyWith(ticket Ticket, user string, edits []Edit, sources Sources, dismiss ...int64) error {
 	return s.write(durable|grows, func(t *tx) {
-		t.applyWith(ticket, user, edits, sources, dismiss)
-		t.overtakeLateRequests(edits)
+		if t.applyWith(ticket, user, edits, sources, dismiss) {
+			t.overtakeLateRequests(edits)
+		}
 	})
 }
 
-func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources, dismiss []int64) {
+func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources, dismiss []int64) (queued bool) {
 	t.keepTicket(ticket)
 	edits = t.asRepeats(edits, dismiss, sources)
 	retriable, failedPuts := t.retriable(dismiss, edits), t.failedPuts(dismiss)
@@ -82,7 +83,7 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources
 	w := t.newWriter(user)
 	w.forApp, w.retriedPuts, w.unjudged, w.sources, w.resolved = true, failedPuts, unjudged, sources, resolved
 	if len(retriable) == 0 && w.rejectForStranger(edits) { // a retry would lose its link to the call that it repeats
-		return
+		return false
 	}
 	var retries []retry
 	linkRetry := func(call []Edit, requested bool) {
@@ -111,6 +112,7 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, sources Sources
 	w.noteEdited()
 	t.settleRetries(retries)
 	t.skipCounted(others)
+	return true
 }
 
 // writer queues edits within one transaction. It writes each record's overlay once, however many edits it gets.

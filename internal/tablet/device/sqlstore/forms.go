@@ -126,9 +126,7 @@ func (w *writer) authorOf(name device.RecordName) *recordAuthor {
 func (w *writer) rejectForStranger(edits []Edit) bool {
 	met := map[device.RecordName]bool{}
 	for _, e := range edits {
-		author := w.authorOf(e.name()).Author
-		author.From = w.sources[e.Edit]
-		if !author.Resolves && author.MayMeetStranger(e.Edit, func() record.Record { return w.visible(e.name()) }) {
+		if w.mayMeetStranger(e) {
 			met[e.name()] = true
 		}
 	}
@@ -149,6 +147,12 @@ func (w *writer) rejectForStranger(edits []Edit) bool {
 		v.addProblem(row, outcome, false)
 	}
 	return true
+}
+
+func (w *writer) mayMeetStranger(e Edit) bool {
+	author := w.authorOf(e.name()).Author
+	author.From = w.sources[e.Edit]
+	return !author.Resolves && author.MayMeetStranger(e.Edit, func() record.Record { return w.visible(e.name()) })
 }
 
 func (t *tx) visible(name device.RecordName) record.Record {

@@ -97,6 +97,9 @@ func (s *Store) BeginLate(user string, name device.RecordName, field string) (La
 		verdict := w.review(Edit{name.Region, e}, &r.editing)
 		(&editing{whole: verdict.Seen(r.record())}).noteSeen(e)
 		e.SeenIn, e.SeenAt = t.sighted(name, r.copies)
+		if w.mayMeetStranger(Edit{name.Region, e}) { // it has no value for a problem yet, so the server is to refuse it
+			e.SeenAt = 1
+		}
 		t.exec("INSERT INTO late (handle, next, author, time_ms, region, type, id, base, edit) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
 			int64(patch), w.next, w.author, w.now.UnixMilli(), name, t.saveBase(w.baseAsSeen(name, verdict)), e)
 	})

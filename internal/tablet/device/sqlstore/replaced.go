@@ -101,7 +101,7 @@ func (a *applier) noteDownloads(c *device.Commit) {
 		}
 		past := a.past(name, key)
 		succeeded := d.After.Exists() && (d.Before.Exists() || past.HasHadRecord()) && a.bringsSuccessor(name, rows[0], c.Table.Groups, group)
-		d.Expected = d.Before
+		d.Expected, d.Restored = d.Before, group.Epoch < former.stage.Goal.Epoch
 		if a.dirty[id] {
 			past = a.withOwnEdits(name, &d, past, group, former.stage.Goal)
 		}

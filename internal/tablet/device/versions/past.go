@@ -42,6 +42,7 @@ const (
 	warned                    // likewise, but the tablet alone had raised it, and so it has not met the other writer's value
 	succeeded                 // another record has taken the id; see strangers.go
 	disowned                  // the store's own create of a new record has failed, so that any record with the id is another
+	restored                  // a download has brought it from a restored cluster
 	sighted                   // the copy has lost the record, which had its id at the position was of the epoch by
 	userSet                   // by one user of a shared store; see users.go
 	userGrown                 // likewise, by adds or appends
@@ -104,6 +105,7 @@ type Download struct {
 	Before, After record.Record
 	Own           []*pb.Edit    // the store's edits that only After includes
 	Expected      record.Record // what those make of Before
+	Restored      bool          // Before is of an earlier epoch
 }
 
 // After returns the past with a download's events.
@@ -154,6 +156,9 @@ func (p Past) After(d Download, when When) Past {
 			note(Arrived, every, absent)
 		}
 		return p
+	}
+	if d.Restored {
+		note(restored, every, absent)
 	}
 	changes := d.After.Body.Changes(d.Expected.Body)
 	if len(changes) > mostEvents/2 {

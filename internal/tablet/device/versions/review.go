@@ -156,10 +156,11 @@ func (r *review) claim(field string, d doubt, about string) {
 	}
 }
 
-// claimRemoved has an add or an append say that it saw a field which has gone since. It destroys nothing, so a forgotten past is no reason.
+// claimRemoved has an add or an append say that it saw a field which has gone since. It destroys nothing, so a forgotten past
+// is no reason, nor is a field that a restore has lost.
 func (r *review) claimRemoved(field string) {
 	d := r.doubt(field, false)
-	if slices.ContainsFunc(d.values, func(v uint64) bool { return v != absent && v != unknown }) && !r.isTold(d, field) {
+	if slices.ContainsFunc(d.values, func(v uint64) bool { return v != absent && v != unknown }) && !r.isTold(d, field) && r.Past.until(restored, every) < d.latest {
 		r.see(field, d)
 	}
 }
