@@ -160,7 +160,8 @@ func (r *review) claim(field string, d doubt, about string) {
 // is no reason, nor is a field that a restore has lost.
 func (r *review) claimRemoved(field string) {
 	d := r.doubt(field, false)
-	if slices.ContainsFunc(d.values, func(v uint64) bool { return v != absent && v != unknown }) && !r.isTold(d, field) && r.Past.until(restored, every) < d.latest {
+	lost := r.From == nil && r.Past.until(restored, every) >= d.latest
+	if slices.ContainsFunc(d.values, func(v uint64) bool { return v != absent && v != unknown }) && !r.isTold(d, field) && !lost {
 		r.see(field, d)
 	}
 }
