@@ -17,4 +17,7 @@
 
 **Left.** A program that writes at the very moment of a transaction can take some of the lent room, and so can one that runs after the app was killed in that moment.
 
+**Why that stays** (*lent-room-is-taken*; no second reader has judged this). A file system has no portable call that hands one file's blocks to another, so room that is freed is anyone's. Keeping the room inside the store's own files does not cover what an opening has to create.
+Sending without a write is unsafe: an upload that is not stored first could be sent again under another number, and its adds would count twice. So the library refuses. `Sync` returns `ErrDiskFull`, the edits stay queued and shown, and they go once there is room.
+
 **Test.** `TestEditsAndFilesLeaveADiskThatIsFilledAgainAndAgain`, on a simulated disk. On a real one of 128 MiB that was filled 24 times between eight starts, the file went from 4,096 to 4,024 KiB, and all edits were sent.

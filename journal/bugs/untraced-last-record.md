@@ -9,3 +9,4 @@
 **The third has since been reproduced,** with `newJudge` in `client`. An add of 2 to a 1 is refused. Copy the store, retry on the original, and publish the row with 3. Retry on the copy, and it shows 5 until its verdict comes.
 Both requests name the same origin, so PostgreSQL counts one. But the first retry's mark is under its own session's name, which the copy cannot tell from another tablet's, and the copy cannot open that request's verdict.
 A sure fix has the row's marks name the origins that they repeat. The tablet alone could only guess, and park a retry whenever a verdict of its stream is for a request that it lacks. Neither was tried.
+A safe refusal would park a retried add, until its verdict, whenever its row has a later mark of any other session. That would hit every retry on a row that two tablets edit, to spare a restored store a wrong sum for seconds, so it was not built.
