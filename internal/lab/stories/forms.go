@@ -252,6 +252,7 @@ func (p *player) judgeLeftOut(e *edit) error {
 			kept, err = lost, errors.Join(err, failure, p.tablet.Resolve(found.ID))
 			p.note("call %d leaves out %v {%v}", n+1, e.ref, lost)
 			p.count("puts left values out")
+			p.tablet.warned |= one(int(e.id))
 			break
 		}
 	}
@@ -337,7 +338,7 @@ func (p *player) isEditedByOthers(i id) bool {
 // dismissReplaced ends the conflict that the tablet alone has with an edit that names no record, "after a problem was only dismissed".
 // It must hold just the values that were shown. Any other is left, and fails the story.
 func (p *player) dismissReplaced(e *edit) error {
-	if !e.unclear() || p.Counts["puts left values out"] == 0 && !slices.ContainsFunc(p.tablet.problems, func(o problem) bool { return o.resolved && o.edit.id == e.id }) {
+	if !e.unclear() || !p.tablet.warned.has(int(e.id)) && !slices.ContainsFunc(p.tablet.problems, func(o problem) bool { return o.resolved && o.edit.id == e.id }) {
 		return nil
 	}
 	problems, err := p.tablet.Problems()

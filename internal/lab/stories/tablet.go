@@ -28,6 +28,7 @@ type tablet struct {
 
 	forms    [ids]*form
 	changed  set  // the ids whose records a download may have changed
+	warned   set  // those of which the app has dismissed a conflict that was on the tablet alone
 	narrowed bool // it has not always needed everything, so any record may have come and gone
 
 	restoresHeard int // how many there had been by its last complete sync
