@@ -31,14 +31,16 @@ func (t *tx) sighted(name device.RecordName, copies []copied) (epoch, position u
 
 // lastSighted is sighted for a record that a form may show, and that reads no longer do.
 func (w *writer) lastSighted(name device.RecordName, copies []copied) (epoch, position uint64) {
-	switch author := w.authorOf(name); {
-	case len(copies) > 0:
+	if len(copies) > 0 {
 		return w.sighted(name, copies)
-	case author.Unneeded && !author.Past.EndsRemoved(): // the store has forgotten when, so any end of the id counts
-		return w.epoch(), 1
-	default:
-		return author.Past.LastSighted()
 	}
+	author := w.authorOf(name)
+	epoch, position = author.Past.LastSighted()
+	// An edit without a version may have been made since a restore, which then must not park it.
+	if author.Unneeded && !author.Past.EndsRemoved() || author.From == nil && position != 0 && epoch != w.epoch() {
+		return w.epoch(), 1 // so any end of the id counts
+	}
+	return epoch, position
 }
 
 // mayReplace is true of the puts, deletes and arrivals that are shown. The index keeps a long queue of other edits from being read for each.
