@@ -78,3 +78,5 @@ All but one of the others were then shrunk and read. Each fix has a story.
 | A call fails with another code, or the office lacks a call that a clone has parked after the other copy saw it fail | 50001900 50003683 |
 | The model seems wrong: it counts a namesake's sum, or takes the tablet's own create for a download | 52006842 52001568 52006921 |
 | Too many worlds for the model | 52006845 |
+
+After those fixes, 1,000 fresh seeds with every ingredient all passed: 250 each from 540,020,000, 540,022,000, 540,024,000 and 540,026,000. That is too few to show a better rate: at one in 400, such a batch passes once in twelve.
