@@ -69,7 +69,6 @@ type Control struct {
 	cutOff      int64
 
 	retries, bulkRetries retries
-	bulkArrivals         tally
 	handshaking          decayingCount // devices that were let in, and whose requests are on their way
 }
 

@@ -101,6 +101,30 @@ func TestBulkDownloadsLeaveRoomForOrdinaryReconnects(t *testing.T) {
 	}
 }
 
+func TestDevicesThatStartOverLeaveRoomForLargeUploadsAndOrdinarySnapshots(t *testing.T) {
+	c := New(256 << 20)
+	download := func(ticket *Ticket, region any) *Reservation {
+		memory := ticket.Reservation()
+		memory.For(fmt.Sprint(region), "pole")
+		return memory
+	}
+	first, waiting := admit(t, c, "first"), 0
+	for ticket := first; download(ticket, waiting).StartOver() == nil; ticket = admit(t, c, waiting) {
+		waiting++
+	}
+	returning := admit(t, c, "returning")
+	upload, ordinary := returning.GoBulk(), download(admit(t, c, "ordinary"), "north").GoBulk()
+	if upload != nil || ordinary != nil || waiting < 100 {
+		t.Errorf("beside %d downloads, a large upload got %v, and an ordinary snapshot %v", waiting, upload, ordinary)
+	}
+	if err := download(returning, "north").StartOver(); err == nil || wire.RefusalFor(err).RetryAfter() == 0 {
+		t.Errorf("after its upload, a device that starts over got %v", err)
+	}
+	if err := download(first, "next").StartOver(); err != nil {
+		t.Errorf("a download that had begun got %v for its next table", err)
+	}
+}
+
 func admit(t *testing.T, c *Control, device any) *Ticket {
 	t.Helper()
 	ticket, err := c.Admit(fmt.Sprint(device))

@@ -13,6 +13,7 @@
 //  4. A bulkhead (bulkhead.go), if another node leads its shard, so that one slow leader cannot take all the slots.
 //
 // A request with large uploads first waits in a queue for such requests (Control.LargeCommits), so that few of the slots are theirs.
+// This package bounds memory and waiting. Package priority orders the cores among the requests that it has let in.
 //
 // # Why a fixed number of slots is enough
 //

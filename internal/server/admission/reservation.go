@@ -115,6 +115,19 @@ func (r *Reservation) GoBulk() error {
 	return t.goBulkLocked(bulkFloor)
 }
 
+// StartOver is GoBulk for a download of the lowest priority, which may wait long for the cores. Those leave a quarter of the share to
+// large uploads, and to the snapshots of devices that only catch up. One that has begun to download keeps its place.
+func (r *Reservation) StartOver() error {
+	t, c := r.ticket, r.ticket.control
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.setTableLocked(r.table)
+	if !t.live && t.floor == 0 && c.bulk.used-c.bulk.own(t) >= c.bulk.size/4*3 {
+		return t.refuseBulkLocked()
+	}
+	return t.goBulkLocked(bulkFloor)
+}
+
 // admitLocked says whether the answer may have more.
 func (r *Reservation) admitLocked(bytes int64) (err error) {
 	t, c, total := r.ticket, r.ticket.control, r.used+bytes

@@ -79,11 +79,6 @@ func (t *tally) mean(now time.Time, seconds int64) float64 {
 	return float64(events) / float64(seconds)
 }
 
-// lately counts this second's events and those of the two before.
-func (t *tally) lately(now time.Time) int64 {
-	return t.in(now.Unix()) + t.in(now.Unix()-1) + t.in(now.Unix()-2)
-}
-
 func (t *tally) in(second int64) int64 {
 	if s := t[second%int64(len(t))]; s.second == second {
 		return s.events

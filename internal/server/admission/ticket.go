@@ -153,9 +153,6 @@ func (t *Ticket) goBulkLocked(floor int64) error {
 		return nil
 	}
 	if t.share == nil {
-		if err := t.giveWayLocked(); err != nil {
-			return err
-		}
 		if err := t.bulkRefusalLocked(); err != nil {
 			return err
 		}
@@ -169,14 +166,18 @@ func (t *Ticket) goBulkLocked(floor int64) error {
 
 // bulkRefusalLocked returns nil if the request may have more of the bulk transfers' share.
 func (t *Ticket) bulkRefusalLocked() error {
-	c := t.control
-	switch {
+	switch c := t.control; {
 	case c.bulk.fullForDevice(t):
 		return overloaded(time.Second, deviceIsFull)
-	case !c.bulk.fullForTable(t):
-		return nil
-	case t.bulkRefusal == nil: // its tables count as one retry
-		t.bulkRefusal = c.bulkRetries.refuse(clock.Now(), 0.5, "this node has all the snapshots and large uploads that it can take")
+	case c.bulk.fullForTable(t):
+		return t.refuseBulkLocked()
+	}
+	return nil
+}
+
+func (t *Ticket) refuseBulkLocked() error {
+	if t.bulkRefusal == nil { // its tables count as one retry
+		t.bulkRefusal = t.control.bulkRetries.refuse(clock.Now(), 0.5, "this node has all the snapshots and large uploads that it can take")
 	}
 	return t.bulkRefusal
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -175,6 +176,9 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		defer time.AfterFunc(route.Timeout, release).Stop()
 		defer release()
 		leader, led = l.host.Leader(l.shard)
+	}
+	if l.large() {
+		ctx = l.router.Scheduler.With(ctx, priority.Backlog)
 	}
 	if led && leader != l.transport.Self() {
 		size := 0

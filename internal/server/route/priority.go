@@ -43,7 +43,7 @@ func (r *Router) awaitBulkPlan(ctx context.Context, call *pb.TablesCall) (contex
 	if call.NoBulk {
 		return nil, errNoLargeStream
 	}
-	if err := reservationOf(ctx).GoBulk(); err != nil {
+	if err := reservationOf(ctx).StartOver(); err != nil {
 		return nil, err
 	}
 	ctx = r.Scheduler.With(ctx, priority.Bulk)
