@@ -117,7 +117,8 @@ func Adds(uploads []*Upload) bool {
 
 // commitEntry returns the receipts that one entry gives, and the upload after them if that needs another entry.
 func (d *Decider) commitEntry(ctx context.Context, uploads []*Upload, decide Decide) (receipts []*pb.Receipt, unfinished *Upload, _ error) {
-	err := d.Do(ctx, Job{Region: uploads[0].Upload.Region, Alone: uploads[0].Alone, Adds: Adds(uploads), Cost: costOf(uploads), Decide: func(b *Batch) error {
+	work := Job{Region: uploads[0].Upload.Region, Alone: uploads[0].Alone, Adds: Adds(uploads), Revisions: ownRevisions(uploads), Cost: costOf(uploads)}
+	work.Decide = func(b *Batch) error {
 		receipts, unfinished = receipts[:0], nil
 		for _, u := range uploads { // this batch may end before it comes to them
 			u.forgetBatch()
@@ -139,8 +140,8 @@ func (d *Decider) commitEntry(ctx context.Context, uploads []*Upload, decide Dec
 			receipts = append(receipts, receipt)
 		}
 		return nil
-	}})
-	if err != nil {
+	}
+	if err := d.Do(ctx, work); err != nil {
 		return nil, nil, err
 	}
 	return receipts, unfinished, nil

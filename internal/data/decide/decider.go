@@ -107,6 +107,8 @@ type Job struct {
 	Adds bool
 	// After is a position that the job's own must be above, while revisions are positions.
 	After record.Position
+	// Revisions, if set, is how many the job will probably need from a range of its own. Finding that out costs a whole batch its work.
+	Revisions uint64
 	// Cost is about how long Decide takes. It counts only if the caller's context is not interactive.
 	Cost time.Duration
 	// Decide writes its outcome to the batch. It may be called again with a new batch, and then starts afresh.
@@ -122,7 +124,7 @@ type job struct {
 	refusal error
 	done    chan error // errYourTurn, or the result
 
-	reserved revisionRange // for it alone, after errNoRange
+	reserved revisionRange // for it alone
 	needs    uint64        // revisions, by the batch that it was taken out of
 }
 
@@ -137,6 +139,9 @@ func (l *Leader) Decider(shard *store.Shard, propose Propose) *Decider {
 // A job whose ctx has ended is dropped, unless it is already under way.
 func (d *Decider) Do(ctx context.Context, work Job) error {
 	j := &job{Job: work, ctx: ctx, class: priority.Of(ctx), came: clock.Now(), done: make(chan error, 1)}
+	if work.Revisions > 0 {
+		j.reserved, _ = d.reserve(ctx, 0, rangePeriods*work.Revisions) // the job may do without
+	}
 	for range maxAttempts {
 		err := d.await(j)
 		if err != errNoRange {

@@ -3,10 +3,12 @@ package decide
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // This file says when a shard reserves revisions. revisions.go says what for.
@@ -79,6 +81,28 @@ func (d *Decider) reserve(ctx context.Context, committed record.Position, count 
 		return revisionRange{}, wire.Refuse(wire.CodeUnavailable, "a new record's revision cannot be settled: %v", err)
 	}
 	return revisionRange{last - count + 1, last, askedAt}, nil
+}
+
+// ownRevisions is Job.Revisions for uploads. Weeks of edits nearly always delete some record that they have created, which is then still pending.
+func ownRevisions(uploads []*Upload) (edits uint64) {
+	var deleted map[recordName]bool
+	needed := false
+	for _, u := range slices.Backward(uploads) {
+		edits += uint64(len(u.edits))
+		for i, e := range slices.Backward(u.edits) {
+			switch {
+			case u.rejections[i] != nil:
+			case e.Op == pb.Edit_DELETE:
+				put(&deleted, nameOf(e), true)
+			case e.Op == pb.Edit_PUT && !u.prepared[i].found():
+				needed = needed || deleted[nameOf(e)]
+			}
+		}
+	}
+	if !needed {
+		return 0
+	}
+	return edits
 }
 
 // holdRange sees to it that the next entry takes a range which settles the records created through a committed position.
