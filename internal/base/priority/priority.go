@@ -48,6 +48,9 @@ func workOf(ctx context.Context) work {
 // Of returns the class of a context's work.
 func Of(ctx context.Context) Class { return workOf(ctx).class }
 
+// Age returns how long ago a context was given its class. It must have one.
+func Age(ctx context.Context) time.Duration { return clock.Since(workOf(ctx).since) }
+
 // Yield returns when the next slice of a context's work may run, or with the context's error. cost is about how much CPU time the
 // slice takes. Only the class's share is counted by it, so a rough figure will do. The caller must hold nothing that more urgent work waits for.
 func Yield(ctx context.Context, cost time.Duration) error {

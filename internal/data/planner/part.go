@@ -287,7 +287,7 @@ func (p *Plan) begunSnapshot(g *store.Group, run *pb.SnapshotRun) (*store.Outgoi
 // So even in a storm, each snapshot is shared by all who ask while the group changes by that much.
 func (p *Plan) snapshotPart(g *store.Group) (*part, error) {
 	estimate, _ := g.SnapshotSize()
-	slack := estimate/8 + 256
+	slack := estimate/8 + 256 + uint64(p.options.Waste*float64(estimate))
 	snapshot := g.Snapshot(g.Version)
 	stale := snapshot == nil || snapshot.Size+g.LogBytes-snapshot.LogBytes > estimate+slack || g.LogBytes-snapshot.LogBytes > 2*slack
 	if stale && !p.ownTailIsShort(g, snapshot, slack) {

@@ -23,6 +23,8 @@ type Options struct {
 	Build func(ctx context.Context, compact func() error) error
 	// LeaveBulk has New fail with ErrBulk, before it has done any work, if the reply is a bulk download.
 	LeaveBulk bool
+	// Waste is by what part of its size a stored snapshot with its tail may exceed a new one, beyond the usual eighth. It saves builds.
+	Waste float64
 }
 
 // Plan is the reply to one table's request, at one position.

@@ -57,6 +57,13 @@ func (r *Router) awaitBulkPlan(ctx context.Context, call *pb.TablesCall) (contex
 	return ctx, nil
 }
 
+// wasteAfter returns planner.Options.Waste for a download that has waited so long. The queue shows that the cores are scarcer than its link,
+// on which a second download of the same size would take a few seconds.
+func wasteAfter(waited time.Duration) float64 {
+	const doublesAfter = 2 * time.Second
+	return min(float64(waited)/float64(doublesAfter), 1)
+}
+
 // sendInSlices has write give way after each sliceBytes, unless it is interactive.
 func sendInSlices(ctx context.Context, w *bufio.Writer, write func(*bufio.Writer) error) error {
 	if priority.Of(ctx) == priority.Interactive {

@@ -116,7 +116,10 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 	}
 	a := &localAnswer{router: r, ctx: ctx, call: call, plans: make([]*planner.Plan, len(call.Tables)), refusals: make([]error, len(call.Tables))}
 	memory := reservationOf(ctx)
-	options := planner.Options{HeadsOnly: call.HeadsOnly, Build: r.build, Encoding: call.Encoding, LeaveBulk: mayBeBulk(call) && priority.Of(ctx) != priority.Bulk}
+	options := planner.Options{HeadsOnly: call.HeadsOnly, Build: r.build, Encoding: call.Encoding, LeaveBulk: mayBeBulk(call)}
+	if priority.Of(ctx) == priority.Bulk {
+		options.LeaveBulk, options.Waste = false, wasteAfter(priority.Age(ctx))
+	}
 	planning := &planner.Memory{Account: memory, Reads: r.budgets.LogReads}
 	ctx = planning.Counting(ctx)
 	for i, request := range call.Tables {
