@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/longlock"
@@ -19,6 +20,7 @@ type lane struct {
 	shard replica.ShardID
 	// writes says that it has uploads, and local that it has tables which this node holds. Neither changes once the round has begun.
 	writes, local bool
+	uploadBytes   atomic.Int64 // so far
 
 	mu          sync.Mutex
 	submissions []*pb.Submission // that lack receipts

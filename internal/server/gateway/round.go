@@ -35,7 +35,7 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 	if err != nil {
 		return err
 	}
-	if s.large() {
+	if slices.ContainsFunc(s.lanes, (*lane).backlog) {
 		// It is about to wait in the queue for large uploads. At the gate it would stand before ordinary reconnects.
 		release()
 	} else {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -30,8 +32,11 @@ const (
 
 var errHeldEnough = &wire.Refusal{Code: wire.CodeOverloaded, Message: "the receipts before this one take all the memory that one reply may", RetryAfterMS: 1}
 
-// large reports whether the request's uploads give way to ordinary reconnects'.
+// large reports whether the request's uploads take the memory of a bulk transfer.
 func (s *session) large() bool { return s.uploadsSize > largeUploads }
+
+// backlog reports whether the lane's uploads give way to interactive work. A feed's request may be large too, but has little for each shard.
+func (l *lane) backlog() bool { return l.uploadBytes.Load() > largeUploads }
 
 // receiveUploads queues the request's uploads in their lanes. Those that have more behind them start to commit meanwhile.
 func (s *session) receiveUploads(ctx context.Context) error {
@@ -82,6 +87,7 @@ func (l *lane) add(submission *pb.Submission, q queued) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.writes, l.submissions, l.queue = true, append(l.submissions, submission), append(l.queue, q)
+	l.uploadBytes.Add(int64(proto.Size(submission.Upload)))
 }
 
 // commitSoon has another goroutine empty the queue, unless one is due to.
@@ -167,7 +173,8 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		return nil, errHeldEnough
 	}
 	leader, led := l.host.Leader(l.shard)
-	if led && l.large() {
+	backlog := l.backlog()
+	if led && backlog {
 		release, err := l.budgets.LargeCommits.Take(ctx, 1)
 		if err != nil {
 			return nil, err
@@ -177,7 +184,7 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		defer release()
 		leader, led = l.host.Leader(l.shard)
 	}
-	if l.large() {
+	if backlog {
 		ctx = l.router.Scheduler.With(ctx, priority.Backlog)
 	}
 	if led && leader != l.transport.Self() {
