@@ -13,7 +13,10 @@ import (
 const overloadEnds = 2 * time.Minute
 
 // seniority is how long a client has been sent away by overloaded nodes. They let in first those who have waited longest.
-type seniority struct{ first, last time.Time }
+type seniority struct {
+	first, last time.Time
+	heardLive   time.Time // when a live reply last had a frame for it
+}
 
 func (s *seniority) sentAway(now time.Time) {
 	if now.Sub(s.last) > overloadEnds {
@@ -30,9 +33,18 @@ func (s *seniority) waited(now time.Time) time.Duration {
 	return max(now.Sub(s.first), 1)
 }
 
+// claimed is waited, and more for a client that has just lost a live reply. Its user is waiting for changes, and it costs a node
+// a fraction of what a device does that has been away.
+func (s *seniority) claimed(now time.Time) time.Duration {
+	if now.Sub(s.heardLive) <= overloadEnds {
+		return s.waited(now) + overloadEnds
+	}
+	return s.waited(now)
+}
+
 // claim returns a request's header with the seniority added, if there is any.
 func (s *seniority) claim(header http.Header, now time.Time) http.Header {
-	waited := s.waited(now)
+	waited := s.claimed(now)
 	if waited == 0 {
 		return header
 	}
@@ -51,4 +63,16 @@ func (c *Client) waited() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.seniority.waited(time.Now())
+}
+
+func (c *Client) claimed() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seniority.claimed(time.Now())
+}
+
+func (c *Client) heardLive() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seniority.heardLive = time.Now()
 }

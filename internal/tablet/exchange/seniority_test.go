@@ -24,3 +24,12 @@ func TestSeniorityCountsFromTheFirstRefusalOfAnOverload(t *testing.T) {
 	s.sentAway(start.Add(time.Hour))
 	expect(time.Hour+time.Second, "1")
 }
+
+func TestAClientThatHasJustLostALiveReplyStandsBeforeOthers(t *testing.T) {
+	start := time.Now()
+	s := seniority{heardLive: start}
+	soon, later := start.Add(10*time.Second), start.Add(time.Hour)
+	if s.claimed(soon) != overloadEnds || s.waited(soon) != 0 || s.claimed(later) != 0 {
+		t.Errorf("it claims %v having waited %v, and %v an hour later", s.claimed(soon), s.waited(soon), s.claimed(later))
+	}
+}

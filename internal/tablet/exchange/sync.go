@@ -93,6 +93,9 @@ func (r *Reply) Next() (wire.Kind, []byte, error) {
 			return 0, nil, r.Body.Refused(wire.RefusalFor(wire.ErrorOf(&e)))
 		case kind == wire.Referral:
 			r.Body.follow(payload)
+		case kind == wire.End && len(r.Hello.Standbys) > 0: // only a live reply has those
+			r.Body.client.heardLive()
+			return kind, payload, nil
 		case kind != wire.Heartbeat:
 			return kind, payload, nil
 		case r.Heartbeat != nil:
