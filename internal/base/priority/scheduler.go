@@ -11,8 +11,8 @@ import (
 	"github.com/grouplog/grouplog/internal/base/cores"
 )
 
-// shares are the parts of the process's CPU time that the lower classes get however busy it is. A storm's backlogs need about a tenth at its peak.
-var shares = [...]float64{Backlog: 1.0 / 5, Bulk: 1.0 / 16}
+// shares are the parts of the process's CPU time that the lower classes get however busy it is. A storm's returning tablets need about a tenth at its peak.
+var shares = [...]float64{Backlog: 1.0 / 4, Bulk: 1.0 / 16}
 
 const (
 	// The shares are of at least a quarter of a core, also where other processes leave this one none.
@@ -59,6 +59,7 @@ func Waiting() bool { return dispatchers.Load() > 0 }
 
 func (s *Scheduler) await(ctx context.Context, w work, cost time.Duration) error {
 	q, waiter := &s.queues[w.class], &slice{w.since, cost, make(chan struct{})}
+	now := s.spent()
 	s.mu.Lock()
 	at, _ := slices.BinarySearchFunc(q.waiting, w.since, func(other *slice, since time.Time) int {
 		if other.since.After(since) {
@@ -67,7 +68,8 @@ func (s *Scheduler) await(ctx context.Context, w work, cost time.Duration) error
 		return -1
 	})
 	q.waiting = slices.Insert(q.waiting, at, waiter)
-	if !s.dispatching {
+	s.startDueLocked(now) // on a busy node the dispatcher may be long in coming
+	if !s.dispatching && len(q.waiting) > 0 {
 		s.dispatching = true
 		go s.dispatch()
 	}
@@ -102,11 +104,7 @@ func (s *Scheduler) release(idle bool) bool {
 	now := s.spent()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for class := Backlog; class <= Bulk; class++ {
-		for q := &s.queues[class]; len(q.waiting) > 0 && q.due < now; idle = false {
-			s.startLocked(class, now)
-		}
-	}
+	idle = !s.startDueLocked(now) && idle
 	s.dispatching = false
 	for class := Backlog; class <= Bulk; class++ {
 		q := &s.queues[class]
@@ -117,6 +115,16 @@ func (s *Scheduler) release(idle bool) bool {
 		s.dispatching = s.dispatching || len(q.waiting) > 0
 	}
 	return s.dispatching
+}
+
+// startDueLocked starts the slices that their classes' shares pay for, and reports whether there were any.
+func (s *Scheduler) startDueLocked(now time.Duration) (started bool) {
+	for class := Backlog; class <= Bulk; class++ {
+		for q := &s.queues[class]; len(q.waiting) > 0 && q.due < now; started = true {
+			s.startLocked(class, now)
+		}
+	}
+	return started
 }
 
 // startLocked counts a slice against its class's share. What a class has had of idle cores before is no debt.

@@ -82,7 +82,7 @@ func TestEachClassGetsItsShareOfBusyCoresWhateverItHadOfIdleOnes(t *testing.T) {
 		time.Sleep(16 * time.Second)
 		stop()
 		all.Wait()
-		for class, want := range map[Class]int64{Backlog: 3200, Bulk: 1000} {
+		for class, want := range map[Class]int64{Backlog: 4000, Bulk: 1000} {
 			if got := had[class].Load(); got < want*98/100 || got > want*102/100 {
 				t.Errorf("class %d had %d ms of 16 s, not %d", class, got, want)
 			}

@@ -69,8 +69,10 @@ func (d *Decider) CommitAfter(ctx context.Context, uploads []*Upload, decide Dec
 	for _, u := range uploads {
 		u.records = records
 	}
-	if err := priority.Yield(ctx, costOf(uploads)); err != nil {
-		return nil, err
+	if cost := costOf(uploads); cost >= worthATurn {
+		if err := priority.Yield(ctx, cost); err != nil {
+			return nil, err
+		}
 	}
 	d.Prefetch(uploads)
 	if err := step(); err != nil {

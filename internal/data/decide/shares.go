@@ -18,6 +18,8 @@ const (
 	lowerShareTime = 20 * time.Millisecond
 	// And for this long if none is. One that comes later waits for the batch's commit too.
 	lowerAloneTime = 100 * time.Millisecond
+	// Work of under worthATurn waits for none of its own. It has had one before it was decoded.
+	worthATurn = 500 * time.Microsecond
 )
 
 // shares divides one batch among its regions and its classes of jobs. A batch commits as a whole, so the order within it helps nobody.
@@ -71,7 +73,7 @@ func (s *shares) awaitTurn(j *job) bool {
 		limit = lowerShareTime
 	}
 	left := limit - clock.Since(s.lowerBegan)
-	return left > 0 && priority.YieldWithin(j.ctx, j.Cost, min(left, lowerShareTime))
+	return left > 0 && (j.Cost < worthATurn || priority.YieldWithin(j.ctx, j.Cost, min(left, lowerShareTime)))
 }
 
 func (s *shares) count(j *job, bytes int, took time.Duration) {

@@ -12,6 +12,7 @@ import (
 
 // About what the slices of the lower classes cost. See priority.Yield.
 const (
+	uploadCost        = 100 * time.Microsecond // all that a small one takes
 	decodeCostPerByte = 50 * time.Nanosecond
 	planCost          = 500 * time.Microsecond
 	buildCost         = 3 * time.Millisecond
@@ -27,11 +28,11 @@ func (r *Router) awaitDecoding(ctx context.Context, call *pb.UploadCall) (contex
 	if class := priority.Class(call.Priority); class != priority.Of(ctx) {
 		ctx = r.Scheduler.With(ctx, class)
 	}
-	size := 0
+	var cost time.Duration
 	for _, s := range call.Submissions {
-		size += len(s.Upload.Content)
+		cost += uploadCost + time.Duration(len(s.Upload.Content))*decodeCostPerByte
 	}
-	return ctx, priority.Yield(ctx, time.Duration(size)*decodeCostPerByte)
+	return ctx, priority.Yield(ctx, cost)
 }
 
 // mayBeBulk leaves out the calls that send no records, and those that many wait for: live changes, and replies that will be cached.
