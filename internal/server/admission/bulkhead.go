@@ -17,25 +17,27 @@ const (
 	callBytes, largestCall = 64 << 10, 8
 )
 
-// A bulkhead limits this node's calls to one other leader to half of its slots.
+// A bulkhead limits this node's calls to one other leader to half of a pool's slots.
 type bulkhead struct {
 	calls   Budget
 	waiting int // for the budget or for the leader
 	retries retries
 }
 
-func (c *Control) bulkheadLocked(node uint64) *bulkhead {
-	if c.bulkheads[node] == nil {
-		c.bulkheads[node] = &bulkhead{calls: newBudget(int64(c.slots+1) / 2), retries: retries{leastRate: float64(leastCommitsPerCore * c.cores)}}
+func (t *Ticket) bulkheadLocked(node uint64) *bulkhead {
+	c, bulkheads := t.control, t.pool().bulkheads
+	if bulkheads[node] == nil {
+		bulkheads[node] = &bulkhead{calls: newBudget(int64(c.slots+1) / 2), retries: retries{leastRate: float64(leastCommitsPerCore * c.cores)}}
 	}
-	return c.bulkheads[node]
+	return bulkheads[node]
 }
 
 // ShedForLeader refuses a request with uploads for a leader that is far behind, before any work has been done for it.
-func (c *Control) ShedForLeader(node uint64, waited time.Duration) error {
+func (t *Ticket) ShedForLeader(node uint64, waited time.Duration) error {
+	c := t.control
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, b := clock.Now(), c.bulkheadLocked(node)
+	now, b := clock.Now(), t.bulkheadLocked(node)
 	pressure := float64(b.waiting)/b.retries.rate(now, 3)/slowCommit.Seconds() - 1
 	older := b.retries.arrive(waited)
 	if !admits(older, pressure) {
@@ -45,9 +47,10 @@ func (c *Control) ShedForLeader(node uint64, waited time.Duration) error {
 }
 
 // Forward waits until uploads of this size may be passed to another node. The caller must call done once the call has ended.
-func (c *Control) Forward(ctx context.Context, node uint64, bytes int) (done func(), err error) {
+func (t *Ticket) Forward(ctx context.Context, node uint64, bytes int) (done func(), err error) {
+	c := t.control
 	c.mu.Lock()
-	b := c.bulkheadLocked(node)
+	b := t.bulkheadLocked(node)
 	b.waiting++
 	c.mu.Unlock()
 	leave := func() {

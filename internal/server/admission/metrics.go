@@ -31,11 +31,13 @@ func (c *Control) Collector() prometheus.Collector {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		var size, used, waiting int64
-		for _, b := range c.bulkheads {
-			size, used, waiting = size+b.calls.size, used+b.calls.used.Load(), waiting+b.calls.waiting.Load()
+		for name, pool := range map[string]*slotPool{"slots": &c.tablets, "feed_slots": &c.feeds} {
+			emit(name, int64(c.slots), int64(pool.used), int64(pool.queue.Len()))
+			for _, b := range pool.bulkheads {
+				size, used, waiting = size+b.calls.size, used+b.calls.used.Load(), waiting+b.calls.waiting.Load()
+			}
 		}
 		emit("forwards", size, used, waiting)
-		emit("slots", int64(c.slots), int64(c.slotsUsed), int64(c.slotQueue.Len()))
 		emit("requests", c.maxBuffers, c.buffers, 0)
 		emit("bulk", c.bulk.size, c.bulk.used, 0)
 		waiting = 0

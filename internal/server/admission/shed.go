@@ -42,7 +42,7 @@ func (c *Control) pressureLocked(now time.Time) float64 {
 	if c.SpareCPU() {
 		working = c.slots
 	}
-	if queued := c.slotQueue.Len() + c.slotsUsed - working; queued > 0 {
+	if queued := c.tablets.queue.Len() + c.tablets.used - working; queued > 0 {
 		rate := c.retries.rate(now, 3)
 		// Those let in faster than the node serves will lengthen the queue once their handshakes are over.
 		queue = float64(queued)/rate + max(c.handshaking.at(now)/rate-handshakeTime.Seconds(), 0)

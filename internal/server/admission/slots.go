@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"container/list"
 	"context"
 	"sync"
 
@@ -10,9 +11,30 @@ import (
 // slotsPerCore is enough to keep a core busy while commits take 0.1 s, and few enough that a core ten times slower finishes them in 2 s.
 const slotsPerCore = 128
 
+// A device with more than fewRequests under way on a node is a feed, such as a back office's. A tablet has two or three.
+const fewRequests = 8
+
+// A slotPool is slots and the queue for them. Feeds have one of their own. Their requests are many and small, and come back
+// at once, so in the tablets' they would fill the queue that decides shedding, and make the node seem far faster than it serves tablets.
+type slotPool struct {
+	used      int
+	queue     list.List            // of *waiter
+	bulkheads map[uint64]*bulkhead // by leader
+}
+
 type waiter struct {
 	ticket  *Ticket
 	granted chan struct{}
+}
+
+// OfFeed reports whether the request is one of many that its device had under way.
+func (t *Ticket) OfFeed() bool { return t.ofFeed }
+
+func (t *Ticket) pool() *slotPool {
+	if t.ofFeed {
+		return &t.control.feeds
+	}
+	return &t.control.tablets
 }
 
 // HoldSlot counts the request as work for the cluster until release is called, which may be done more than once.
@@ -28,7 +50,7 @@ func (t *Ticket) HoldSlot(ctx context.Context) (release func(), err error) {
 	switch {
 	case t.live:
 		return func() {}, nil
-	case t.hasQueued || c.slotsUsed < c.slots:
+	case t.hasQueued || t.pool().used < c.slots:
 		t.takeSlotLocked()
 	default:
 		if err := t.queueLocked(ctx); err != nil {
@@ -41,7 +63,7 @@ func (t *Ticket) HoldSlot(ctx context.Context) (release func(), err error) {
 // queueLocked drops the lock while it waits.
 func (t *Ticket) queueLocked(ctx context.Context) error {
 	c, w := t.control, &waiter{t, make(chan struct{})}
-	place := c.slotQueue.PushBack(w)
+	place := t.pool().queue.PushBack(w)
 	c.mu.Unlock()
 	select {
 	case <-w.granted:
@@ -51,32 +73,31 @@ func (t *Ticket) queueLocked(ctx context.Context) error {
 	if t.hasQueued {
 		return nil
 	}
-	c.slotQueue.Remove(place)
+	t.pool().queue.Remove(place)
 	return ctx.Err()
 }
 
 func (t *Ticket) takeSlotLocked() {
-	c := t.control
-	if !t.hasQueued {
-		t.hasQueued = true
-		c.retries.served.add(clock.Now())
+	if !t.hasQueued && !t.ofFeed {
+		t.control.retries.served.add(clock.Now())
 	}
+	t.hasQueued = true
 	if t.slotHolds == 0 {
-		c.slotsUsed++
+		t.pool().used++
 	}
 	t.slotHolds++
 }
 
 func (t *Ticket) releaseSlot() {
-	c := t.control
+	c, pool := t.control, t.pool()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.slotHolds--
 	if t.slotHolds == 0 {
-		c.slotsUsed--
+		pool.used--
 	}
-	for c.slotQueue.Len() > 0 && c.slotsUsed < c.slots {
-		w := c.slotQueue.Remove(c.slotQueue.Front()).(*waiter)
+	for pool.queue.Len() > 0 && pool.used < c.slots {
+		w := pool.queue.Remove(pool.queue.Front()).(*waiter)
 		w.ticket.takeSlotLocked()
 		close(w.granted)
 	}

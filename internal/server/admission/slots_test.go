@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -40,8 +42,36 @@ func TestALongQueueShedsSyncsAloneAndLeavesNothingBehind(t *testing.T) {
 		}
 		cancel()
 		synctest.Wait()
-		if c.slotsUsed != 0 || c.slotQueue.Len() != 0 || c.buffers != 0 || c.ShedEarly(0, true) != nil {
-			t.Errorf("%d slots, %d waiters and %d bytes are left", c.slotsUsed, c.slotQueue.Len(), c.buffers)
+		if c.tablets.used != 0 || c.tablets.queue.Len() != 0 || c.buffers != 0 || c.ShedEarly(0, true) != nil {
+			t.Errorf("%d slots, %d waiters and %d bytes are left", c.tablets.used, c.tablets.queue.Len(), c.buffers)
+		}
+	})
+}
+
+func TestAFeedsRequestsNeitherKeepTabletsOutNorCountAsTheirs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const feeds, leader = 8, 1
+		c := newControl(1<<40, 1, Limits{})
+		for n := range feeds * maxDeviceRequests {
+			ticket := admit(t, c, fmt.Sprint("office", n%feeds))
+			go func() {
+				if _, err := ticket.HoldSlot(t.Context()); err == nil && ticket.OfFeed() {
+					_, _ = ticket.Forward(t.Context(), leader, 100) // it never ends
+				}
+			}()
+		}
+		synctest.Wait()
+		if served := c.retries.served.in(time.Now().Unix()); served != feeds*fewRequests || c.feeds.used != slotsPerCore {
+			t.Errorf("%d count as served, and the feeds have %d slots", served, c.feeds.used)
+		}
+		c.SpareCPU = func() bool { return true }
+		tablet, began := admit(t, c, "tablet"), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, slot := tablet.HoldSlot(ctx)
+		_, forward := tablet.Forward(ctx, leader, 100)
+		if err := cmp.Or(c.ShedEarly(0, true), tablet.ShedForLeader(leader, 0), slot, forward); err != nil || time.Since(began) > 0 {
+			t.Errorf("a tablet got %v after %v", err, time.Since(began))
 		}
 	})
 }
@@ -79,11 +109,12 @@ func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 		const slow, healthy, bound = 1, 2, 2 * leastCommitsPerCore * int(slowCommit/time.Second)
 		c := newControl(2<<30, 1, Limits{})
 		var calls []func()
+		ticket := admit(t, c, "uploader")
 		commit := func(leader uint64, waited time.Duration) error {
-			if err := c.ShedForLeader(leader, waited); err != nil {
+			if err := ticket.ShedForLeader(leader, waited); err != nil {
 				return err
 			}
-			done, err := c.Forward(t.Context(), leader, 20<<10)
+			done, err := ticket.Forward(t.Context(), leader, 20<<10)
 			calls = append(calls, done)
 			return err
 		}
@@ -107,11 +138,11 @@ func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 
 func TestOneLeaderGetsHalfOfTheSlots(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, calls := newControl(2<<30, 1, Limits{}), 0
+		ticket, calls := admit(t, newControl(2<<30, 1, Limits{}), "uploader"), 0
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for ; ctx.Err() == nil; calls++ {
-			_, _ = c.Forward(ctx, 1, 100)
+			_, _ = ticket.Forward(ctx, 1, 100)
 		}
 		if calls-1 != slotsPerCore/2 {
 			t.Errorf("%d calls began", calls-1)

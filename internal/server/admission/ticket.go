@@ -30,6 +30,7 @@ type device struct {
 type Ticket struct {
 	control  *Control
 	name     string
+	ofFeed   bool
 	queueing longlock.Mutex // held by the one of its goroutines that waits for its slot
 
 	// The control's mutex guards the rest.
@@ -59,7 +60,7 @@ func (c *Control) Admit(name string) (*Ticket, error) {
 		return nil, overloaded(soonestRetry, deviceIsFull)
 	}
 	d.requests++
-	t := &Ticket{control: c, name: name, device: d}
+	t := &Ticket{control: c, name: name, device: d, ofFeed: d.requests-int(d.liveReplies) > fewRequests}
 	t.addBuffersLocked(requestBytes)
 	return t, nil
 }

@@ -35,10 +35,10 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(s.lanes, (*lane).backlog) {
-		// It is about to wait in the queue for large uploads. At the gate it would stand before ordinary reconnects.
-		release()
-	} else {
+	if s.large() && !s.ticket.OfFeed() {
+		release() // it is about to wait in the queue for large uploads
+	}
+	if !s.backlog() { // which waits for its turns, and at the gate would stand before ordinary reconnects
 		s.gate.Pass()
 	}
 	barrier := s.beginBarrier()

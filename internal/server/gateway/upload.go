@@ -26,6 +26,8 @@ const (
 	uploadBytes = 512
 	// largeUploads is several shifts' edits.
 	largeUploads = 16 << 10
+	// laggingFeed is a handful of writes.
+	laggingFeed = 1 << 10
 	// mostHeld of receipts wait for the end of a request that comes through a proxy. Later uploads are left for the next.
 	mostHeld = 8 << 20
 )
@@ -35,8 +37,10 @@ var errHeldEnough = &wire.Refusal{Code: wire.CodeOverloaded, Message: "the recei
 // large reports whether the request's uploads take the memory of a bulk transfer.
 func (s *session) large() bool { return s.uploadsSize > largeUploads }
 
-// backlog reports whether the lane's uploads give way to interactive work. A feed's request may be large too, but has little for each shard.
-func (l *lane) backlog() bool { return l.uploadBytes.Load() > largeUploads }
+// backlog reports whether the request's uploads give way to interactive work. A feed that keeps up sends each write as it comes.
+func (s *session) backlog() bool {
+	return s.large() || s.ticket.OfFeed() && s.uploadsSize > laggingFeed
+}
 
 // receiveUploads queues the request's uploads in their lanes. Those that have more behind them start to commit meanwhile.
 func (s *session) receiveUploads(ctx context.Context) error {
@@ -173,8 +177,7 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		return nil, errHeldEnough
 	}
 	leader, led := l.host.Leader(l.shard)
-	backlog := l.backlog()
-	if led && backlog {
+	if led && l.uploadBytes.Load() > largeUploads { // a feed's request may be large too, but has little for each shard
 		release, err := l.budgets.LargeCommits.Take(ctx, 1)
 		if err != nil {
 			return nil, err
@@ -184,7 +187,7 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		defer release()
 		leader, led = l.host.Leader(l.shard)
 	}
-	if backlog {
+	if l.backlog() {
 		ctx = l.router.Scheduler.With(ctx, priority.Backlog)
 	}
 	if led && leader != l.transport.Self() {
@@ -192,7 +195,7 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		for _, submission := range submissions[:min(len(submissions), 64)] {
 			size += len(submission.Upload.Content)
 		}
-		done, err := l.budgets.Forward(ctx, uint64(leader), size)
+		done, err := l.ticket.Forward(ctx, uint64(leader), size)
 		if err != nil {
 			return nil, err
 		}
