@@ -47,3 +47,28 @@ func TestOnlyADeviceThatStartsOverIsBulk(t *testing.T) {
 	s.Check(s.Replicas[0].Store.Maintain(t.Context()))
 	check("one whose log has been trimmed", whole, true)
 }
+
+func TestWasteLetsAStoredSnapshotDoUpToItsBound(t *testing.T) {
+	s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))
+	fill(s, rng, 1000)
+	reply(s, 0, newDevice(t))
+	plan := func(waste float64) (builds int, size uint64) {
+		d := newDevice(t)
+		p, err := planner.New(t.Context(), s.Replicas[0].Shard, d.request(), planner.Options{
+			Encoding: d.encoding, Waste: waste, Build: func(_ context.Context, compact func() error) error { builds++; return compact() },
+		})
+		s.Check(err)
+		snapshots, log := p.Size()
+		return builds, snapshots + log
+	}
+	fill(s, rng, 500)
+	if builds, _ := plan(1); builds != 0 {
+		t.Error("a snapshot was built for a tail of half its size")
+	}
+	builds, fresh := plan(0)
+	fill(s, rng, 1000)
+	fill(s, rng, 500)
+	if again, size := plan(1); builds != 1 || again != 1 || size > fresh*11/10 {
+		t.Errorf("%d builds without waste, and %d for a tail past the bound, which made %d bytes for %d", builds, again, size, fresh)
+	}
+}
