@@ -16,6 +16,7 @@ const fewRequests = 8
 
 // A slotPool is slots and the queue for them. Feeds have one of their own. Their requests are many and small, and come back
 // at once, so in the tablets' they would fill the queue that decides shedding, and make the node seem far faster than it serves tablets.
+// Large uploads join them, since they keep their slots and their forwarded calls while they wait for an idle core.
 type slotPool struct {
 	used      int
 	queue     list.List            // of *waiter
@@ -31,7 +32,7 @@ type waiter struct {
 func (t *Ticket) OfFeed() bool { return t.ofFeed }
 
 func (t *Ticket) pool() *slotPool {
-	if t.ofFeed {
+	if t.ofFeed || t.uploadsMuch {
 		return &t.control.feeds
 	}
 	return &t.control.tablets
@@ -78,7 +79,7 @@ func (t *Ticket) queueLocked(ctx context.Context) error {
 }
 
 func (t *Ticket) takeSlotLocked() {
-	if !t.hasQueued && !t.ofFeed {
+	if !t.hasQueued && t.pool() == &t.control.tablets {
 		t.control.retries.served.add(clock.Now())
 	}
 	t.hasQueued = true
@@ -89,9 +90,10 @@ func (t *Ticket) takeSlotLocked() {
 }
 
 func (t *Ticket) releaseSlot() {
-	c, pool := t.control, t.pool()
+	c := t.control
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	pool := t.pool()
 	t.slotHolds--
 	if t.slotHolds == 0 {
 		pool.used--

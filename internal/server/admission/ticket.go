@@ -24,6 +24,7 @@ type device struct {
 	bodies, live, stalled int64
 	liveReplies           int64
 	requests              int
+	isFeed                bool // until it has no request left
 }
 
 // Ticket is one admitted request.
@@ -41,6 +42,7 @@ type Ticket struct {
 	table           string // that it counts for in the share
 	live            bool
 	liveUnits       int64
+	uploadsMuch     bool
 	bulkRefusal     error
 	hasQueued       bool
 	slotHolds       int
@@ -60,7 +62,8 @@ func (c *Control) Admit(name string) (*Ticket, error) {
 		return nil, overloaded(soonestRetry, deviceIsFull)
 	}
 	d.requests++
-	t := &Ticket{control: c, name: name, device: d, ofFeed: d.requests-int(d.liveReplies) > fewRequests}
+	d.isFeed = d.isFeed || d.requests-int(d.liveReplies) > fewRequests
+	t := &Ticket{control: c, name: name, device: d, ofFeed: d.isFeed}
 	t.addBuffersLocked(requestBytes)
 	return t, nil
 }
@@ -141,10 +144,12 @@ func (t *Ticket) Release(bytes int) {
 	t.addBodyLocked(-min(int64(bytes), t.body))
 }
 
-// GoBulk counts the request as a bulk transfer from now on, or refuses that part of it if those have their share already.
+// GoBulk counts a request with large uploads as a bulk transfer, or refuses it if those have their share already.
+// It waits with the feeds from now on, so it must hold no slot.
 func (t *Ticket) GoBulk() error {
 	t.control.mu.Lock()
 	defer t.control.mu.Unlock()
+	t.uploadsMuch = true
 	return t.goBulkLocked(0)
 }
 
@@ -251,7 +256,7 @@ func (t *Ticket) setLiveLocked(units int64) {
 func (t *Ticket) releaseAllLocked() {
 	t.addBuffersLocked(-t.buffers)
 	t.addBodyLocked(-t.body)
-	t.floor, t.bulkRefusal = 0, nil
+	t.floor, t.bulkRefusal, t.uploadsMuch = 0, nil, false
 }
 
 // Close ends the request. Its slots and reservations must have been released.
