@@ -109,10 +109,18 @@ func TestTabletsLeaveASilentSiteOnceAndReturnSlowly(t *testing.T) {
 
 		had, wasThere := f.liveOn(0, 1), map[*tablet]bool{}
 		f.count(func(t *tablet) bool { wasThere[t] = slices.Contains(site, t.status.Address); return false })
-		silence(9 * time.Second)
-		var dials []string // another tablet may have been referred to the site before any node could know
+		silence(time.Second)
+		var dials []string // in that time another tablet may be referred to the site, since no node can know
+		excused := map[int]bool{}
 		for i, h := range f.forget() {
-			if wasThere[f.tablets[i]] {
+			excused[i] = !wasThere[f.tablets[i]] && len(h.dials) > 0
+			if !excused[i] {
+				dials = append(dials, h.dials...)
+			}
+		}
+		time.Sleep(8 * time.Second)
+		for i, h := range f.forget() {
+			if !excused[i] {
 				dials = append(dials, h.dials...)
 			}
 		}
