@@ -1,6 +1,11 @@
 package gateway
 
-import "github.com/grouplog/grouplog/internal/format/record"
+import (
+	"maps"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
 
 // A subscription is one table of a live reply. While it is in no audience, the reply knows its standpoint.
 type subscription struct {
@@ -24,11 +29,13 @@ type audience struct {
 // audiences are those of one shard. None is empty.
 type audiences struct {
 	byTable map[record.Table]map[standpoint]*audience
-	due     map[*audience]bool // may lack a change
+	// These may lack a change: all audiences of some tables, and some others.
+	changed map[record.Table]bool
+	due     map[*audience]bool
 }
 
 func newAudiences() audiences {
-	return audiences{map[record.Table]map[standpoint]*audience{}, map[*audience]bool{}}
+	return audiences{map[record.Table]map[standpoint]*audience{}, map[record.Table]bool{}, map[*audience]bool{}}
 }
 
 func (a *audience) add(s *subscription) {
@@ -72,9 +79,28 @@ func (all audiences) remove(a *audience) {
 }
 
 func (all audiences) markDue(table record.Table) {
-	for _, a := range all.byTable[table] {
-		all.due[a] = true
+	if all.byTable[table] != nil {
+		all.changed[table] = true
 	}
+}
+
+// takeDue returns those that may lack a change, but for the regions that are to wait.
+func (all audiences) takeDue(waits func(region string) bool) (due []*audience) {
+	for a := range all.due {
+		if !waits(a.table.Region) {
+			delete(all.due, a)
+			if !all.changed[a.table] {
+				due = append(due, a)
+			}
+		}
+	}
+	for table := range all.changed {
+		if !waits(table.Region) {
+			delete(all.changed, table)
+			due = slices.AppendSeq(due, maps.Values(all.byTable[table]))
+		}
+	}
+	return due
 }
 
 // dismiss leaves an audience's members to catch up by themselves.

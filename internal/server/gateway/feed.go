@@ -1,13 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
@@ -19,12 +15,12 @@ import (
 const (
 	// passPause lets the changes that follow a shard's pass gather. Each region also has a pace of its own (pace.go).
 	passPause = 25 * time.Millisecond
-	// pollPause bounds the polls of a shard that commits without rest, and failurePause the attempts on one that does not answer.
-	pollPause, failurePause = 10 * time.Millisecond, 100 * time.Millisecond
+	// The pause between polls bounds those of a shard that commits without rest. It grows as the node's cores fill.
+	leastPollPause, longestPollPause = 10 * time.Millisecond, 200 * time.Millisecond
+	// failurePause bounds the attempts on a shard that does not answer.
+	failurePause = 100 * time.Millisecond
 	// feedPatience is how many checks may find that a feed has not heard from its leader, or has not finished planning.
 	feedPatience = int(2 * route.QuietPeriod / checkPeriod)
-
-	audiencesPerCall, callsAtOnce = 64, 4
 )
 
 // A feed follows one shard for all of a node's live replies, whether the node holds it or not. It runs only while it has an audience.
@@ -71,7 +67,7 @@ func (f *feed) unsubscribe(s *subscription) (at standpoint) {
 }
 
 func (f *feed) wakeLocked() {
-	if len(f.due) > 0 {
+	if len(f.due)+len(f.changed) > 0 {
 		loops.Signal(f.wake)
 	}
 }
@@ -114,7 +110,7 @@ func (f *feed) listen(ctx context.Context) {
 			after, pause = 0, failurePause // the shard may come back with another history
 			continue
 		}
-		after, pause = changed.Applied, pollPause
+		after, pause = changed.Applied, f.byLoad(leastPollPause, longestPollPause)
 		f.locked(ctx, func() {
 			f.applied, f.unheard = changed.Applied, 0
 			for _, table := range changed.Tables {
@@ -154,79 +150,4 @@ func (f *feed) serve(ctx context.Context, wake <-chan struct{}) {
 			loops.Sleep(ctx, failurePause)
 		}
 	}
-}
-
-// A pass plans once for each audience that is due. The feed's mutex guards it.
-type pass struct {
-	*feed
-	index     uint64 // the feed's, when the pass began
-	readers   []*liveReply
-	sent      map[string]int // by region: the readers of its changes
-	gathering time.Duration  // until the first of the regions that it has left out has its turn
-	failed    bool
-}
-
-func (p *pass) run(ctx context.Context) {
-	due := map[dialect][]*audience{}
-	p.locked(ctx, func() {
-		now := clock.Now()
-		for a := range p.due {
-			if wait := p.paces.wait(a.table.Region, now); wait > 0 {
-				p.gathering = min(wait, cmp.Or(p.gathering, wait))
-				continue
-			}
-			due[a.at.dialect] = append(due[a.at.dialect], a)
-			delete(p.due, a)
-		}
-		p.index, p.serving = p.applied, true
-	})
-	var calls errgroup.Group
-	calls.SetLimit(callsAtOnce)
-	for _, alike := range due {
-		for some := range slices.Chunk(alike, audiencesPerCall) {
-			calls.Go(func() error { p.update(ctx, some); return nil })
-		}
-	}
-	_ = calls.Wait() // they return nil
-	p.locked(ctx, func() {
-		if !p.failed {
-			p.serving, p.unserved = false, 0
-		}
-		for region, readers := range p.sent {
-			p.paces.sent(region, clock.Now(), readers, p.cluster.Busy(p.transport.Self()))
-		}
-	})
-}
-
-func (p *pass) update(ctx context.Context, some []*audience) {
-	from := make([]standpoint, len(some))
-	for i, a := range some {
-		from[i] = a.at // which only this call moves
-	}
-	p.crowd.gate.Pass()
-	updates, err := p.planUpdates(ctx, p.shard, p.index, from)
-	if err == errTooMuchToShare && len(some) > 1 {
-		p.update(ctx, some[:len(some)/2])
-		p.update(ctx, some[len(some)/2:])
-		return
-	}
-	p.metrics.livePlans.Add(float64(len(some)))
-	p.locked(ctx, func() {
-		for i, a := range some {
-			switch {
-			case len(a.members) == 0:
-			case err == errTooMuchToShare || err == nil && updates[i] == nil:
-				p.sent[a.table.Region] += len(a.members)
-				p.dismiss(a)
-			case err != nil:
-				p.due[a], p.failed = true, true
-				p.wakeLocked()
-			default:
-				if len(updates[i].payload) > 0 {
-					p.sent[a.table.Region] += len(a.members)
-				}
-				p.readers = p.advance(a, updates[i], p.readers)
-			}
-		}
-	})
 }

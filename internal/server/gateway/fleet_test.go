@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ type fleet struct {
 type tablet struct {
 	status    device.Status
 	positions map[string]record.Position // by region
+	groups    device.Groups              // of its latest table
 	history
 }
 
@@ -70,7 +72,7 @@ func (f *fleet) locked(do func()) {
 	do()
 }
 
-// engine returns a new tablet's, which knows only of one node and needs a table in each region.
+// engine returns a new tablet's, which knows only of one node and needs a table in each region. REGION/ab needs only the places a and b.
 func (f *fleet) engine(node int, regions ...string) (*tablet, *device.Device) {
 	t := &tablet{positions: map[string]record.Position{}}
 	f.locked(func() { f.tablets = append(f.tablets, t) })
@@ -88,14 +90,19 @@ func (f *fleet) engine(node int, regions ...string) (*tablet, *device.Device) {
 		Status:  func(s device.Status) { f.locked(func() { t.status = s }) },
 		Failure: func(_ string, cause error) { f.locked(func() { t.failures = append(t.failures, cause) }) },
 		Commit:  func(c *device.Commit) { f.locked(func() { t.commits += min(len(c.Apply), 1) }) },
-		Table: func(table record.Table, position record.Position, _ device.Groups) {
-			f.locked(func() { t.positions[table.Region] = position })
+		Table: func(table record.Table, position record.Position, groups device.Groups) {
+			f.locked(func() { t.positions[table.Region], t.groups = position, slices.Clone(groups) })
 		},
 	}
 	d := must(device.New(device.NewLight(), config))
 	var needs []device.Need
 	for _, region := range regions {
-		needs = append(needs, device.Need{Table: record.Table{Region: region, Type: "order"}})
+		region, places, _ := strings.Cut(region, "/")
+		need := device.Need{Table: record.Table{Region: region, Type: "order"}}
+		for _, place := range places {
+			need.Ranges = append(need.Ranges, record.PlacesUnder(string(place)))
+		}
+		needs = append(needs, need)
 	}
 	_ = must(0, d.SetNeeds(needs))
 	return t, d

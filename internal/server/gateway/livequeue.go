@@ -47,7 +47,7 @@ func (o outgoing) release() {
 func (l *liveReply) enqueue(d delivery, wide bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	q, bytes := &l.queue, len(d.payload)+len(d.next.encoded)+deliveryBytes
+	q, bytes := &l.queue, len(d.payload)+d.next.size()+deliveryBytes
 	if q.memory == nil {
 		q.memory = l.ticket.Reservation()
 	}

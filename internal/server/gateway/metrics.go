@@ -25,7 +25,7 @@ func NewMetrics(registry prometheus.Registerer) *Metrics {
 			Name: "grouplog_sync_refusals_total", Help: "Refusals of whole syncs, and of the uploads, edits and tables in them.",
 		}, []string{"code"}),
 		livePlans: with.NewCounter(prometheus.CounterOpts{
-			Name: "grouplog_live_shared_plans_total", Help: "Tables that were planned once for all the live replies that stood at the same versions.",
+			Name: "grouplog_live_shared_plans_total", Help: "Tables that were planned once for all the live replies that held their groups at the same versions.",
 		}),
 		liveRounds: with.NewCounter(prometheus.CounterOpts{
 			Name: "grouplog_live_own_rounds_total", Help: "Rounds that one live reply needed for itself, because its link was slow, a change was large or a shard did not answer.",

@@ -8,10 +8,11 @@ import (
 )
 
 const (
+	// As the share of a node's CPU that is taken rises from calm to pressed, changes reach its live replies later and for less work.
+	calm, pressed = 0.4, 0.8
 	// A region's first burst of changes is sent at once. Further ones gather for leastGap, or for up to longestGap as the node's cores fill.
 	burst                = 3
 	leastGap, longestGap = 200 * time.Millisecond, time.Second
-	gapsGrowFrom         = 0.5
 	// gapPerReader has the sending of one region take a fraction of the cores.
 	gapPerReader = 40 * time.Microsecond
 )
@@ -30,11 +31,16 @@ func (p paces) wait(region string, now time.Time) time.Duration {
 	return 0
 }
 
-// sent notes that a region's changes have gone to so many readers, on a node with this share of its CPU taken.
-func (p paces) sent(region string, now time.Time, readers int, busy float64) {
-	gap := leastGap + time.Duration(max(busy-gapsGrowFrom, 0)/(1-gapsGrowFrom)*float64(longestGap-leastGap))
+// byLoad returns a time between two, by how busy the node is.
+func (g *Gateway) byLoad(least, longest time.Duration) time.Duration {
+	load := min(max(g.cluster.Busy(g.transport.Self())-calm, 0)/(pressed-calm), 1)
+	return least + time.Duration(load*float64(longest-least))
+}
+
+// sent notes that a region's changes have gone to so many readers.
+func (p paces) sent(region string, now time.Time, readers int, gap time.Duration) {
 	sending := min(gapPerReader*time.Duration(readers/cores.All), longestGap)
-	gap = min(max(gap, sending), longestGap)
+	gap = max(gap, sending)
 	backlog := min(max(p[region].emptyAt.Sub(now), 0)+gap, burst*gap)
 	p[region] = pace{now.Add(max(backlog-(burst-1)*gap, sending)), now.Add(backlog)}
 }
