@@ -44,6 +44,7 @@ func (s *Shard) loadState() error {
 	s.noMoves.Store(false)
 	s.noLocks.Store(false)
 	s.noPurges.Store(false)
+	s.emptyPrefixes = nil
 	s.noTrimOverdue.Store(false)
 	s.forgetUnsavedLocked()
 	return err

@@ -23,6 +23,15 @@ func place(t testing.TB, s *decidetest.Shard, ids []string) []string {
 	return ids
 }
 
+// copyShard sends the leader's Raft snapshot to a replica.
+func copyShard(from *decidetest.Shard, to decidetest.Replica) {
+	var sent bytes.Buffer
+	snapshot, err := from.Replicas[0].RaftSnapshot()
+	from.Check(err)
+	_, err = snapshot.WriteTo(&sent)
+	from.Check(errors.Join(err, snapshot.Close(), to.Restore(0, &sent)))
+}
+
 func wantPassing(t *testing.T, r decidetest.Replica, ids []string) {
 	t.Helper()
 	if i := slices.IndexFunc(ids, func(id string) bool { return !r.PassesFilter(assets, id) }); i >= 0 {
@@ -89,11 +98,7 @@ func TestAStoredKeyFilterIsVoidOnceTheRowsHaveChangedWithoutIt(t *testing.T) {
 		"another history has come, as long as this one": func(s *decidetest.Shard) []string {
 			other := decidetest.New(t, 1, 32<<20)
 			ids := place(t, other, numberedIDs("b", 100))
-			var sent bytes.Buffer
-			snapshot, err := other.Replicas[0].RaftSnapshot()
-			s.Check(err)
-			_, err = snapshot.WriteTo(&sent)
-			s.Check(errors.Join(err, snapshot.Close(), s.Replicas[1].Restore(0, &sent)))
+			copyShard(other, s.Replicas[1])
 			return ids
 		},
 	} {
