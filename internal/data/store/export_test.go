@@ -84,3 +84,10 @@ func (s *Store) FillFiltersFlushing() (err error) {
 	failure := s.fillFilters(context.Background(), func() { err = errors.Join(err, s.db.Flush()) })
 	return errors.Join(failure, err)
 }
+
+// Reload reads a table from the database again.
+func (s *Shard) Reload(name record.Table) *Table {
+	s.store.tables.InvalidateAll()
+	t, _, _ := s.Table(name)
+	return t
+}

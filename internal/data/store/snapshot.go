@@ -82,47 +82,6 @@ var noLocalState = &localState{}
 // Trimmed returns the version up to which the log is no longer offered to tablets.
 func (h *localState) Trimmed() record.Version { return h.trimmed }
 
-func decodeLocalState(value []byte) (*localState, error) {
-	var stored pb.LocalState
-	if err := proto.Unmarshal(value, &stored); err != nil {
-		return nil, err
-	}
-	// Nearly every group has one snapshot of a few chunks, and all of that is one object.
-	all := new(struct {
-		localState
-		list   [1]*Snapshot
-		first  Snapshot
-		chunks [2]chunkEntry
-	})
-	all.localState = localState{snapshots: all.list[:0], trimmed: record.Version(stored.Trimmed), swept: record.Version(stored.Swept)}
-	all.first.chunks = all.chunks[:0]
-	for i, p := range stored.Snapshots {
-		if len(p.FirstKeys) != len(p.Sizes) {
-			return nil, record.ErrMalformed
-		}
-		s := &all.first
-		if i > 0 {
-			s = new(Snapshot)
-		}
-		s.Version, s.Sum, s.RawBytes, s.LogBytes, s.replaced = record.Version(p.Version), p.Sum, p.RawBytes, p.LogBytes, p.ReplacedMs
-		s.Coded, s.Model, s.digest, s.shardLogBytes = p.Model != nil, p.GetModel(), p.Digest, p.ShardLogBytes
-		keyBytes := len(p.LastKey)
-		for _, first := range p.FirstKeys {
-			keyBytes += len(first)
-		}
-		s.keys, s.chunks = make([]byte, 0, keyBytes), slices.Grow(s.chunks, len(p.Sizes))
-		for n, size := range p.Sizes {
-			at := extent{size: uint32(size)}
-			if n < min(len(p.Segments), len(p.Offsets)) { // a transfer's are given new ones
-				at.segment, at.offset = p.Segments[n], p.Offsets[n]
-			}
-			s.addChunk(at, p.FirstKeys[n], p.LastKey)
-		}
-		all.snapshots = append(all.snapshots, s)
-	}
-	return &all.localState, nil
-}
-
 func (h *localState) encode() ([]byte, error) {
 	stored := &pb.LocalState{Trimmed: uint64(h.trimmed), Swept: uint64(h.swept)}
 	for _, s := range h.snapshots {

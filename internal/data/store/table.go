@@ -9,10 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // Head is a group's state at one version.
@@ -165,6 +162,7 @@ type tableEditor struct {
 	regrouped   bool
 	reweigh     bool // its memory has changed
 	token       uint64
+	room        *catalogRoom // nil unless a table is being loaded
 }
 
 var editors atomic.Uint64
@@ -184,7 +182,9 @@ func (e *tableEditor) editGroup(id record.GroupID) *Group {
 		e.buckets[bucket], e.ownedBucket = slices.Clone(e.buckets[bucket]), bucket
 	}
 	if slot == len(e.buckets[bucket]) {
-		e.buckets[bucket] = append(e.buckets[bucket], &Group{ID: id, editor: e.token, localState: noLocalState})
+		g := e.room.group()
+		g.ID, g.editor, g.localState = id, e.token, noLocalState
+		e.buckets[bucket] = append(e.buckets[bucket], g)
 	}
 	if g := e.buckets[bucket][slot]; g.editor != e.token {
 		own := *g
@@ -220,15 +220,10 @@ func (e *tableEditor) absorb(kind byte, rest, value []byte) (err error) {
 	}
 	g := e.editGroup(record.GroupID(parseSmall(rest)))
 	if rest[4] == catalogLocalState {
-		g.localState, err = decodeLocalState(value)
+		g.localState, err = e.room.decodeLocalState(value)
 		return err
 	}
-	var info pb.GroupInfo
-	err = proto.Unmarshal(value, &info)
-	g.Lineage = &Lineage{Range: record.RangeOf(info.Range), Start: record.Version(info.Start), Parents: record.Numbers[record.GroupID](info.Parents), Children: record.Numbers[record.GroupID](info.Children)}
-	if info.CreatedMs != 0 {
-		g.Created = time.UnixMilli(info.CreatedMs)
-	}
+	g.Lineage, err = e.room.decodeLineage(value)
 	e.regrouped, e.reweigh = true, true
 	return err
 }
