@@ -118,6 +118,7 @@ func (s *Store) Erase(ctx context.Context) error {
 	if err := s.collect(ctx, 0); err != nil {
 		return err
 	}
+	defer s.compactions.keepOpen()()
 	for _, kind := range storedKinds {
 		// A compaction leaves alone the files that nothing above them overlaps. These deletions overlap all of one kind.
 		low, high := []byte{kind}, []byte{kind, 0xff, 0xff, 0xff}

@@ -39,6 +39,7 @@
 //
 // [Store.Run] does these in the background (maintain.go). One group has one compaction or trim at a time, and a compaction up to a
 // group's newest version checks the records against the digest that the leader computed.
+// Pebble's own compactions, and most of the scrub, wait for the end of a storm (storm.go).
 //
 // # Raft snapshots
 //

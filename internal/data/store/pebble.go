@@ -25,6 +25,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		Logger:                      pebbleLogger{s.options.Fatal},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.options.Fatal,
+			FlushEnd:        func(pebble.FlushInfo) { s.flushes.Add(1) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.options.Fatal(fmt.Errorf("read %s: %w", info.Path, info.Details))
 			},
@@ -33,6 +34,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	// A flush has places from all over the key space, so each compaction out of level 0 rewrites all of the level below.
 	// So it waits for eight flushes, and not two. journal/cold-caches.md has the figures.
 	o.L0CompactionThreshold = 16
+	o.Experimental.CompactionScheduler = &s.compactions
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0].BlockSize = 8 << 10
 	o.Levels[0].IndexBlockSize = 32 << 10

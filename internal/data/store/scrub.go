@@ -24,6 +24,8 @@ import (
 const (
 	// scrubRate, in bytes a second, leaves a disk time for requests.
 	scrubRate = 200 << 20
+	// A node that has come back into a storm reads far less, unless somebody has waited for its scrub within scrubPatience.
+	stormScrubRate, scrubPatience = scrubRate / 10, time.Minute
 	// The rest between two scrubs makes them average scrubAverage bytes a second, within these bounds.
 	scrubAverage               = 1 << 20
 	minScrubRest, maxScrubRest = 10 * time.Second, 24 * time.Hour
@@ -69,6 +71,7 @@ func (s *Store) ScrubSince(moment time.Time) bool {
 	if began := s.scrubbed.Load(); began != nil && !began.Before(moment) {
 		return true
 	}
+	s.scrubAwaited.Store(new(clock.Now()))
 	loops.Signal(s.scrubWanted)
 	return false
 }
@@ -134,10 +137,18 @@ func (s *scrub) run(ctx context.Context) error {
 // pace waits only while the scrub is ahead of its rate. A sleep after every read would cost a millisecond, however small the read.
 func (s *scrub) pace(ctx context.Context, bytes int64) (err error) {
 	s.bytes += bytes
+	s.limit.SetLimit(s.scrubLimit())
 	for ; bytes > 0 && err == nil; bytes -= scrubReadBytes {
 		err = s.limit.WaitN(ctx, int(min(bytes, scrubReadBytes)))
 	}
 	return err
+}
+
+func (s *Store) scrubLimit() rate.Limit {
+	if awaited := s.scrubAwaited.Load(); s.inStorm.Load() && (awaited == nil || clock.Since(*awaited) > scrubPatience) {
+		return stormScrubRate
+	}
+	return scrubRate
 }
 
 // checkTable reads one of the database's files, past the database's cache.

@@ -216,7 +216,7 @@ func TestATableThatIsDamagedUnderAReaderStopsTheNodeByName(t *testing.T) {
 func TestAScrubWaitsOnlyWhileItIsAheadOfItsRate(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const reads, readTime = 1000, 10 * time.Microsecond
-		s, began := newScrub(nil), time.Now()
+		s, began := newScrub(new(Store)), time.Now()
 		for range reads {
 			time.Sleep(readTime)
 			must(t, s.pace(t.Context(), 1000))

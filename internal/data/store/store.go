@@ -42,6 +42,8 @@ type Options struct {
 	OpenFiles int    // the most to keep open; default: 2,000
 	// Space, if set, returns the disk's free bytes, and how many of them are kept in reserve.
 	Space func() (free, reserve uint64)
+	// ShortOfCPU, if set, reports whether work that can wait should.
+	ShortOfCPU func() bool
 	// Fatal is called when the disk fails or holds bad bytes, and must not return. The default logs the cause and exits.
 	Fatal func(error)
 	// Metrics default to counters that are registered nowhere.
@@ -97,8 +99,13 @@ type Store struct {
 	flushMu        sync.Mutex
 	disk           *watchedFS
 
-	scrubbed    atomic.Pointer[time.Time] // the start of the last scrub that has ended
-	scrubWanted chan struct{}             // unbuffered, so that only a scrubber at rest hears it
+	compactions compactionGate // the database's
+	flushes     atomic.Int64   // likewise, since the start
+	inStorm     atomic.Bool
+
+	scrubAwaited atomic.Pointer[time.Time] // when somebody last asked for one that had not ended
+	scrubbed     atomic.Pointer[time.Time] // the start of the last scrub that has ended
+	scrubWanted  chan struct{}             // unbuffered, so that only a scrubber at rest hears it
 }
 
 // GroupKey names a group in the cluster.

@@ -80,7 +80,7 @@ func (n *Node) awaitCluster(ctx context.Context, front *front, peers net.Listene
 
 // awaitCommit serves the founding routes until the operator commits the genesis, or a member dials.
 func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener, state founding) (founding, error) {
-	st, err := n.openStore()
+	st, err := n.openStore(nil)
 	if err != nil {
 		return state, err
 	}

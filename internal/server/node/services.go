@@ -30,7 +30,7 @@ type services struct {
 
 // openServices opens what the replicas need. n.Cluster is set; n.Transport and n.Host are not yet.
 func (n *Node) openServices() (*services, error) {
-	st, err := n.openStore()
+	st, err := n.openStore(n.Cluster.UnderLoad)
 	if err != nil {
 		return nil, err
 	}
@@ -40,8 +40,8 @@ func (n *Node) openServices() (*services, error) {
 
 func storeDir(dir string) string { return filepath.Join(dir, "store") }
 
-func (n *Node) openStore() (*store.Store, error) {
-	return store.Open(store.Options{Dir: storeDir(n.Dir), FS: n.FS, Memory: n.Memory / 2, OpenFiles: n.storeFiles, Space: n.diskSpace, Metrics: n.storeMetrics})
+func (n *Node) openStore(shortOfCPU func() bool) (*store.Store, error) {
+	return store.Open(store.Options{Dir: storeDir(n.Dir), FS: n.FS, Memory: n.Memory / 2, OpenFiles: n.storeFiles, Space: n.diskSpace, ShortOfCPU: shortOfCPU, Metrics: n.storeMetrics})
 }
 
 // machine returns the state machine of a shard other than meta.
