@@ -157,7 +157,7 @@ func (s *session) startHandler(req frame) {
 	s.state.Lock()
 	s.running[req.id] = cancel
 	s.state.Unlock()
-	t.wg.Go(func() {
+	t.handlers.Go(func() {
 		defer cancel()
 		body, err := t.answer(ctx, s.link.node, req.method, req.body)
 		reply := frame{kind: frameReply, id: req.id, body: body}

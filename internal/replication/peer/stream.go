@@ -198,7 +198,9 @@ func (l *link) serveStreams(c *conn) {
 			return
 		}
 		handler.Wait()
-		handler.Go(func() {
+		handler.Add(1)
+		l.t.handlers.Go(func() {
+			defer handler.Done()
 			ctx, cancel := context.WithCancel(c.ctx)
 			defer cancel()
 			end := frame{kind: frameEnd}

@@ -12,10 +12,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 // handshakeTimeout bounds a dial with its TLS and hello exchanges.
 const handshakeTimeout = 3 * time.Second
+
+// idleHandlers is about as many calls as a busy node ends on one beat.
+const idleHandlers = 64
 
 // Transport is one node's connections to all others.
 type Transport struct {
@@ -24,6 +29,7 @@ type Transport struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	wg        sync.WaitGroup
+	handlers  *loops.Workers // of calls and streams
 	piggyback atomic.Pointer[func(NodeID)]
 	linkCount atomic.Int64
 	markers   markers
@@ -67,6 +73,7 @@ func New(cfg Config) *Transport {
 		messages: map[string]MessageHandler{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.handlers = loops.NewWorkers(idleHandlers, &t.wg, t.ctx.Done())
 	t.Handle(methodPing, servePing)
 	t.Handle(methodReaches, t.serveReaches)
 	t.HandleMessage(methodPortClosed, t.hearPortClosed)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -122,6 +123,7 @@ func Open(cfg Config) (*Host, error) {
 	h.routing.Store(&routing{changed: make(chan struct{})})
 	h.writer.init(h.wal.Last())
 	h.groupCommit.init()
+	h.appliers.workers = loops.NewWorkers(idleAppliers, &h.wg, h.ctx.Done())
 	if err := h.recover(found); err != nil {
 		return nil, errors.Join(adviseOn(err), h.Close())
 	}
