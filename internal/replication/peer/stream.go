@@ -203,19 +203,39 @@ func (l *link) serveStreams(c *conn) {
 			defer handler.Done()
 			ctx, cancel := context.WithCancel(c.ctx)
 			defer cancel()
-			end := frame{kind: frameEnd}
-			if err := l.t.runStream(ctx, l.node, req.method, req.body, streamWriter{c}); err != nil {
+			end, w := frame{kind: frameEnd}, &streamWriter{conn: c}
+			if err := l.t.runStream(ctx, l.node, req.method, req.body, w); err != nil {
 				end = errorFrame(0, err)
 			}
-			_ = c.write(end) // a failure reaches the reader as a broken stream
+			w.end(end)
 		})
 	}
 }
 
-// streamWriter sends every Write at once.
-type streamWriter struct{ conn *conn }
+// streamWriter sends every Write at once, until it is ending.
+type streamWriter struct {
+	conn   *conn
+	ending bool
+}
 
-func (w streamWriter) Write(p []byte) (n int, err error) {
+// Ending says that a StreamHandler will return without waiting for anything more. What it still writes to w then shares a packet with the stream's end.
+func Ending(w io.Writer) {
+	if stream, ok := w.(*streamWriter); ok && !stream.ending {
+		stream.ending = true
+		stream.conn.sock.cork()
+	}
+}
+
+// end reports no failure, which reaches the reader as a broken stream.
+func (w *streamWriter) end(last frame) {
+	Ending(w)
+	_ = w.conn.write(last)
+	if err := w.conn.sock.uncork(); err != nil {
+		w.conn.close(err)
+	}
+}
+
+func (w *streamWriter) Write(p []byte) (n int, err error) {
 	for part := range slices.Chunk(p, maxDataFrame) {
 		if err := w.conn.write(frame{kind: frameData, body: part}); err != nil {
 			return n, err

@@ -118,6 +118,7 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 			return err
 		}
 	}
+	peer.Ending(w)
 	return out.Flush()
 }
 
