@@ -113,7 +113,7 @@ func (s *Store) Erase(ctx context.Context) error {
 		return err
 	}
 	// These caches find out that a value is gone only when it is asked for again.
-	s.records.InvalidateAll()
+	s.records.clear()
 	s.zstd.InvalidateAll()
 	if err := s.collect(ctx, 0); err != nil {
 		return err

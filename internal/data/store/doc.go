@@ -24,6 +24,7 @@
 //
 // A record is found in two steps. Its [Location] gives its place, and so its group (location.go). The tags of the log since the
 // snapshot give the few updates that may be its own, and one chunk of the snapshot gives the rest (find.go).
+// A record that has been edited is remembered, so that its next search starts there (recordcache.go).
 // A Bloom filter of each shard's keys answers most lookups of rows that do not exist (filter.go), and is stored with them (filterstore.go).
 // Old versions of a log are reached through a skip index (log.go).
 //

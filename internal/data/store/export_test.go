@@ -23,7 +23,13 @@ func (s *Shard) DropReplaced(at GroupKey, meanwhile func()) error {
 }
 
 // CachedRecordBytes returns the size of the cache of records that are slow to find.
-func (s *Store) CachedRecordBytes() uint64 { return s.records.WeightedSize() }
+func (s *Store) CachedRecordBytes() uint64 {
+	size := s.records.large.WeightedSize()
+	for i := range s.records.parts {
+		size += uint64(len(s.records.parts[i].blocks)) * recordBlockBytes
+	}
+	return size
+}
 
 // HeldByReplay returns the decoded bytes that a search for a record holds at once, in a group that has no snapshot.
 func (s *Shard) HeldByReplay(t *Table, g *Group, id string) (int, error) {

@@ -12,7 +12,7 @@ import (
 )
 
 // Finding a record keeps no state for its group: it searches the tags of the log since the snapshot, and reads one chunk.
-// Only a record that has many updates to replay, that is large, or whose group has a long log, is remembered.
+// A small record is remembered if that log has changed it. A large one is if it has many updates to replay, or its group is slow to read.
 const (
 	costlyUpdates = 8
 	costlyBytes   = 64 << 10
@@ -32,17 +32,6 @@ type Current struct {
 // CurrentOf returns r with its hash and size.
 func CurrentOf(r record.Record) Current { return Current{Record: r, Hash: r.Hash(), Size: r.Size()} }
 
-type recordKey struct {
-	logKey
-	id string
-}
-
-// recordAt is what a group held at one version, which stays true for ever.
-type recordAt struct {
-	record.Record
-	version record.Version
-}
-
 // finder is the memory that one search reuses.
 type finder struct {
 	hits    []hit
@@ -50,6 +39,7 @@ type finder struct {
 	patches []record.Body // newest first
 	older   []hit         // the patches before those, likewise, if they are too large to hold
 	net     record.Patches
+	known   []byte // a remembered body
 
 	// The last chunk that was read stays, since an upload's next record is often in it.
 	snapshot *Snapshot
@@ -83,9 +73,14 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 		from = snapshot.Version
 	}
 	id := key.ID()
-	at, known := recordKey{logKey{t.identity, g.ID}, id}, recordAt{}
+	at := recordKey{logKey{t.identity, g.ID}, id}
+	known, buffer := s.store.records.getSmall(f.known, at, key, from, version)
+	from, f.known = max(from, known.version), buffer
 	recall := func() {
-		if cached, ok := s.store.records.GetIfPresent(at); ok && from <= cached.version && cached.version <= version {
+		if known.Exists() {
+			return
+		}
+		if cached, ok := s.store.records.large.GetIfPresent(at); ok && from <= cached.version && cached.version <= version {
 			known, from = cached, cached.version
 		}
 	}
@@ -131,7 +126,7 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 	for _, patch := range slices.Backward(f.patches) {
 		patches.Add(patch)
 	}
-	if costly {
+	if costly && !fitsBlock(found) {
 		arena = nil // the cache would keep all of it
 	}
 	found.Body = patches.Apply(found.Body, arena)
@@ -139,8 +134,16 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 	if len(f.patches) == 0 || cap(found.Body)-len(found.Body) >= costlyBytes {
 		found.Body = arena.Clone(found.Body)
 	}
-	if costly {
-		s.store.records.Set(at, recordAt{found, version})
+	switch {
+	case fitsBlock(found):
+		if costly || len(f.hits) > 0 {
+			s.store.records.setSmall(at, found, version)
+		}
+	case costly:
+		if arena != nil { // its patches have made it large
+			found.Body = slices.Clone(found.Body)
+		}
+		s.store.records.large.Set(at, recordAt{found, version})
 	}
 	return found, nil
 }

@@ -70,7 +70,7 @@ type Store struct {
 	opened    time.Time
 	tables    cache.Cache[tableKey, *residentTable]
 	logs      cache.Cache[logKey, *cachedLog]
-	records   cache.Cache[recordKey, recordAt]
+	records   *recordCache
 	models    cache.Cache[*pb.Model, *codec.Model]
 	zstd      cache.Cache[zstdKey, *zstdSnapshot]
 	served    servedTimes
@@ -137,7 +137,7 @@ func Open(options Options) (*Store, error) {
 	s.SetLimits(Limits{ShardLogBytes: math.MaxUint64})
 	s.tables = cache.New[tableKey](options.Memory/2, func(t *residentTable) int { return t.current.size() })
 	s.logs = cache.New[logKey](options.Memory*2/3, func(l *cachedLog) int { return l.size() })
-	s.records = cache.New[recordKey](options.Memory/16, func(r recordAt) int { return 100 + r.Size() })
+	s.records = newRecordCache(options.Memory / 16)
 	s.models = cache.New[*pb.Model](options.Memory/4, (*codec.Model).Size)
 	s.zstd = cache.New[zstdKey](options.Memory/16, (*zstdSnapshot).memory)
 	s.closed.logs = map[stretchKey]weak.Pointer[netLog]{}
@@ -192,7 +192,7 @@ func (s *Store) ScaleCaches(share float64) {
 	taken := float64(s.tables.WeightedSize()+s.models.WeightedSize()) / float64(s.options.Memory*2/3)
 	s.logs.Scale(share * max(1-taken, 0.25))
 	s.models.Scale(share)
-	s.records.Scale(share)
+	s.records.scale(share)
 	s.zstd.Scale(share)
 }
 
