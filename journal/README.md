@@ -22,6 +22,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Cold caches](cold-caches.md) | Why is the same code twice as slow in a storm as in a loop, and what helps? |
 | [The data path](data-path.md) | What can deciding, planning and a bulk load do without, and what does a filter of keys cost? |
 | [Work that grows with the data](growing-work.md) | Why did a write cost three times as much at full scale? |
+| [The store in a storm and in a day](store-cpu.md) | What CPU was left to take in the store and in replication, and why is a write not half as dear? |
 | [Release 0.5.0 in figures](release-figures.md) | How does it compare with 0.4.0 and PostgreSQL, and which targets does it miss? |
 | [Cold reads](cold-reads.md) | What does a reconnect cost when the data outgrows the caches? |
 
