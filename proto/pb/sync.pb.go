@@ -2862,6 +2862,7 @@ type Hello struct {
 	RequestedTypes []string               `protobuf:"bytes,10,rep,name=requested_types,json=requestedTypes,proto3" json:"requested_types,omitempty"` // with addresses: the types that PostgreSQL owns, whose edits the device is to send as requests
 	ScopeRules     []byte                 `protobuf:"bytes,11,opt,name=scope_rules,json=scopeRules,proto3,oneof" json:"scope_rules,omitempty"`       // if the device's differ: what the identity provider's tokens may read, as JSON. Empty without a provider
 	Standbys       []string               `protobuf:"bytes,12,rep,name=standbys,proto3" json:"standbys,omitempty"`                                   // in a live reply: the nodes to try first if this one goes silent. They are unlikely to fail with it
+	MinAppVersion  string                 `protobuf:"bytes,15,opt,name=min_app_version,json=minAppVersion,proto3" json:"min_app_version,omitempty"`  // if the operator has set one: an older app is to be told to upgrade once it has synced
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2971,6 +2972,13 @@ func (x *Hello) GetStandbys() []string {
 		return x.Standbys
 	}
 	return nil
+}
+
+func (x *Hello) GetMinAppVersion() string {
+	if x != nil {
+		return x.MinAppVersion
+	}
+	return ""
 }
 
 // Referral asks a device with a live reply to connect to another node, and to leave this one once it has. The reply goes on meanwhile.
@@ -4143,7 +4151,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bmendings\x18\x02 \x03(\v2\x14.grouplog.v1.MendingR\bmendings\x1a9\n" +
 	"\vPlacesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -4159,7 +4167,8 @@ const file_sync_proto_rawDesc = "" +
 	" \x03(\tR\x0erequestedTypes\x12$\n" +
 	"\vscope_rules\x18\v \x01(\fH\x00R\n" +
 	"scopeRules\x88\x01\x01\x12\x1a\n" +
-	"\bstandbys\x18\f \x03(\tR\bstandbysB\x0e\n" +
+	"\bstandbys\x18\f \x03(\tR\bstandbys\x12&\n" +
+	"\x0fmin_app_version\x18\x0f \x01(\tR\rminAppVersionB\x0e\n" +
 	"\f_scope_rules\"(\n" +
 	"\bReferral\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xe5\x03\n" +
