@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -223,6 +224,10 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		return o
 	}
 	again := h.layEdits(seen, joined, reunited)
+	if rejoined := h.joinLater(again); len(rejoined) > 0 { // the later edits have only now found a row
+		maps.Copy(rejoined, joined)
+		again = h.layEdits(seen, rejoined, reunited)
+	}
 	again.kindred = o.kindred
 	return again
 }
