@@ -178,7 +178,9 @@ func (v *verdicts) doubtHandIns(calls map[int64]bool, parked int) {
 		case parked == parkedPlainly:
 			v.exec("UPDATE hand_ins SET retained = 1 WHERE call = ?", call)
 		case v.answered.Upload == nil || !v.answered.Upload.Outlived():
-			v.exec("DELETE FROM hand_ins WHERE call = ?", call)
+			if !v.parkedForOffice(call) {
+				v.exec("DELETE FROM hand_ins WHERE call = ?", call)
+			}
 		default:
 			if list := v.handInList(call); len(list.Calls) > 0 {
 				list.Calls[0].Reason = wire.CodeSequenceReused
@@ -187,6 +189,12 @@ func (v *verdicts) doubtHandIns(calls map[int64]bool, parked int) {
 			}
 		}
 	}
+}
+
+// parkedForOffice reports whether a call's problems say that the office has it. The other copy may have seen it fail, and listed nothing.
+func (t *tx) parkedForOffice(call int64) bool {
+	list := t.handInList(call)
+	return len(list.Calls) > 0 && list.Calls[0].Reason == record.CodeOutcomeUnknown
 }
 
 // unfollow takes a call back to the region that it was made for, and returns that, or "" if it has not followed its records from one.
