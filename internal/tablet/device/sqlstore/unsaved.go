@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -110,9 +111,19 @@ func (t *tx) awaitsAuthor(e *editRow) bool {
 
 // hasSealedDependent reports whether a later edit counts on this one, and would be sent without it. That one has to be withdrawn first.
 func (t *tx) hasSealedDependent(e *editRow) bool {
-	return (e.decides || e.createsByMerging() || e.Op == pb.Edit_MOVE) && slices.ContainsFunc(t.editedIn(e.name()), func(region string) bool {
-		return t.number("SELECT 1 FROM edits WHERE "+ofRecord+" AND number >= ? AND upload IS NOT NULL", in(e.name(), region), e.call+e.span) == 1
+	const sealed = ofRecord + " AND number >= ? AND upload IS NOT NULL"
+	return slices.ContainsFunc(t.editedIn(e.name()), func(region string) bool {
+		if e.decides || e.createsByMerging() || e.Op == pb.Edit_MOVE {
+			return t.number("SELECT 1 FROM edits WHERE "+sealed, in(e.name(), region), e.call+e.span) == 1
+		}
+		const nextPut = "number = (SELECT min(number) FROM edits CROSS JOIN edit_values USING (number) WHERE " + sealed + " AND asked IS NOT NULL)"
+		return slices.ContainsFunc(t.edits(nextPut, in(e.name(), region), e.call+e.span), func(put *editRow) bool { return t.hasLeftFields(put, e) })
 	})
+}
+
+// hasLeftFields reports whether a put has left fields to an earlier edit, and cannot take them over: it has lost its values as it settled.
+func (t *tx) hasLeftFields(put, earlier *editRow) bool {
+	return put.asked.GetOp() == pb.Edit_PATCH && slices.ContainsFunc(slices.Collect(maps.Keys(t.changes(earlier))), func(field string) bool { return !put.setsAnew(field) })
 }
 
 // wasNeverAnswered reports whether an edit was sent in the epochs that have ended, and had no receipt in any.
