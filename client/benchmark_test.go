@@ -60,6 +60,16 @@ func BenchmarkTablet(b *testing.B) {
 				a.apply(client.Patch(client.Ref{Region: "north", Type: "order", ID: fmt.Sprint(i % records)}, client.Fields{"n": i}))
 			}
 		})
+		run("drop of a need that was read", func(b *testing.B, a *app) {
+			for b.Loop() {
+				b.StopTimer()
+				must(b, a.SetNeeds(north))
+				a.sync().count("SELECT count(*) FROM records WHERE field(fields, 'crew') != ''")
+				b.StartTimer()
+				must(b, a.SetNeeds())
+				a.sync()
+			}
+		})
 		run("get", func(b *testing.B, a *app) {
 			for i := 0; b.Loop(); i++ {
 				a.sees(client.Ref{Region: "north", Type: "order", ID: fmt.Sprint(i % records)})

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -229,6 +230,61 @@ func TestEditsAndFilesLeaveADiskThatIsFilledAgainAndAgain(t *testing.T) {
 	unsent, filesErr := files.CountUnsent()
 	if must(t, errors.Join(err, filesErr, files.Close())); len(summary.Unsaved) > 0 || unsent > 0 {
 		t.Errorf("%v edits and %d files are left", summary.Unsaved, unsent)
+	}
+}
+
+// Another program takes all free room at one moment after another of an opening and a sync, also while the spare file has lent its own.
+func TestNoEditIsLostOrDoubledIfTheLentRoomIsTaken(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	site, refused := siteWithTally(t, 1), 0
+	for moment, taken := int64(1), true; taken; moment++ {
+		disk, config := smallDisk{vfs.Find(""), t.TempDir(), 16 << 20}, site.Config(fmt.Sprint("ana", moment))
+		tab := disk.open(t, config)
+		must(t, tab.SetNeeds(whole(orders)))
+		tab.sync(site.Ctx)
+		tab.add(orders, 1)
+		must(t, tab.store.Close())
+		disk.fill(t, 0)
+
+		var looks atomic.Int64
+		space := func(string) (free, total int64, err error) {
+			if looks.Add(1) >= moment {
+				disk.fill(t, 0)
+			}
+			return disk.space("")
+		}
+		store, err := sqlstore.Options{VFS: disk.dir, Space: space}.Open(tab.path)
+		if err == nil {
+			tab.store = store
+			if tab.Device, err = device.New(store, config); err == nil {
+				_, err = tab.Sync(site.Ctx)
+			}
+			tab.wantTally(orders, int(moment))
+			_ = store.Close() // it may lack the room to note that
+		}
+		if err != nil && !errors.Is(err, device.ErrDiskFull) {
+			t.Errorf("from moment %d: %v", moment, err)
+		} else if err != nil {
+			refused++
+		}
+		taken = looks.Load() >= moment
+
+		videos, _ := filepath.Glob(filepath.Join(disk.dir, "video*"))
+		for _, video := range videos {
+			must(t, os.Remove(video))
+		}
+		tab = disk.open(t, config)
+		tab.sync(site.Ctx)
+		tab.wantTally(orders, int(moment))
+		tab.sameAsFresh(site, orders)
+		if summary, err := tab.store.Summary(); err != nil || len(summary.Unsaved)+summary.Problems > 0 {
+			t.Errorf("from moment %d, this is left: %+v, %v", moment, summary, err)
+		}
+		must(t, tab.store.Close())
+	}
+	if t.Log(refused, "were refused"); refused == 0 {
+		t.Error("no write has lacked room")
 	}
 }
 
