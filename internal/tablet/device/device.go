@@ -70,6 +70,7 @@ type Observer struct {
 	Table     func(table record.Table, position record.Position, groups Groups) // complete for this sync
 	Repair    func(table record.Table, cause error)
 	Failure   func(address string, cause error) // a connection, request, upload or table has to be tried again
+	Hello     func(hello *pb.Hello)             // of the device's epoch
 	Heartbeat func()
 	Status    func(Status) // after each change
 }

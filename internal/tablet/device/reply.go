@@ -181,6 +181,9 @@ func (x *reading) hello(h *pb.Hello) error {
 		return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the reply is from another epoch", Epoch: h.Epoch}
 	}
 	x.run.serverTime, x.run.heardAt = h.TimeS, time.Now()
+	if observe := x.run.device.config.Observer.Hello; observe != nil {
+		observe(h)
+	}
 	if cluster.ID == h.Cluster && cluster.clusterEpoch() == h.Epoch && len(h.Addresses) == 0 && h.ScopeRules == nil {
 		return nil
 	}
