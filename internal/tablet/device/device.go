@@ -97,6 +97,7 @@ type Device struct {
 	unended   []Unended
 	client    *exchange.Client
 	running   *run
+	movedAt   time.Time // see beginMove; zero unless a move is under way and unseen
 
 	cutModels int // how often in a row a TableStart has been cut short
 	cut       cutUpload

@@ -80,6 +80,9 @@ func (x *reading) reportLive() error {
 		}
 		x.finishedCommits = r.device.status.Commits
 	}
+	if !x.watching {
+		r.device.movedAt = time.Time{}
+	}
 	x.watching, r.progressed = true, true
 	phase := UpToDate
 	if r.waitsForOutage() || len(x.withoutEcho()) > 0 {

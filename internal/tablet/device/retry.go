@@ -24,7 +24,10 @@ func (r *run) recover(ctx context.Context, failure error) error {
 		return nil
 	case refused && refusal.Code == wire.CodeEpochChanged && refusal.Epoch > r.device.cluster.clusterEpoch():
 		return r.changeEpoch(refusal.Epoch, r.device.cluster.Forks)
-	case errors.Is(failure, errSplit) || errors.Is(failure, exchange.ErrReferred):
+	case errors.Is(failure, errSplit):
+		return nil
+	case errors.Is(failure, exchange.ErrReferred):
+		r.device.beginMove()
 		return nil
 	case refused && refusal.Code == wire.CodeTokenExpired && !r.refreshed:
 		_, err := r.presentToken(ctx, true)

@@ -93,11 +93,34 @@ func (d *Device) Status() Status {
 // report changes the status. Only the running sync calls it.
 func (d *Device) report(change func(*Status)) {
 	d.mu.Lock()
+	before := d.status
 	change(&d.status)
+	if d.movesUnseen(before) {
+		d.status.Phase = UpToDate
+	} else {
+		d.movedAt = time.Time{}
+	}
 	d.mu.Unlock()
 	if observe := d.config.Observer.Status; observe != nil {
 		observe(d.status)
 	}
+}
+
+// unseenMove is how long a device that a node has referred to another still counts as up to date. It has its connection already,
+// so a change comes a round trip later at most.
+const unseenMove = 2 * time.Second
+
+func (d *Device) beginMove() {
+	if d.status.Phase == UpToDate {
+		d.movedAt = time.Now()
+	}
+}
+
+// movesUnseen reports whether the status has only changed by a step of such a move: one that is quick, and has nothing to send or fetch.
+func (d *Device) movesUnseen(before Status) bool {
+	s := d.status
+	return !d.movedAt.IsZero() && time.Since(d.movedAt) < unseenMove && s.PartEstimate <= before.PartBytes &&
+		(s.Phase == Connecting || s.Phase == Waiting || s.Phase == Downloading || s.Phase == UpToDate)
 }
 
 func (d *Device) enter(phase Phase) {
@@ -107,6 +130,7 @@ func (d *Device) enter(phase Phase) {
 }
 
 func (d *Device) failed(address string, cause error) {
+	d.movedAt = time.Time{}
 	d.report(func(s *Status) { s.Cause = cause })
 	if observe := d.config.Observer.Failure; observe != nil {
 		observe(address, cause)

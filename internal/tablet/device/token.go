@@ -86,7 +86,9 @@ func (r *run) presentToken(ctx context.Context, expired bool) (string, error) {
 	if expired {
 		r.expired, r.refreshed, r.renewedAt = r.token, true, time.Now()
 	}
-	r.device.enter(NeedsToken)
+	if expired || r.device.movedAt.IsZero() { // a live sync looks at its token all the time, and shows no phase for that
+		r.device.enter(NeedsToken)
+	}
 	token, err := r.device.config.Token(ctx, expired)
 	r.device.enter(Connecting)
 	if err != nil && (expired || r.token == "") {
