@@ -90,6 +90,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [A request's cost](request-cost.md) | What is left outside the store, and what does a tablet wait for? |
 | [Runtime tuning](runtime-tuning.md) | Which overrides of Go's runtime pay under load? |
 | [Overload](overload.md) | Who is let in when there is no CPU for all? |
+| [Priority](priority.md) | How does bulk work give way, in a runtime that has no priorities? |
 | [Charging a request](charging.md) | How is a small request kept from filling the disk or the memory? |
 | [Connected tablets](live.md) | How does a change reach a crowd for one write each? |
 | [Urgent work before bulk](urgent-first.md) | How do an edit and a new order overtake a long download? |

@@ -21,8 +21,6 @@ The last row's two changes were not timed apart, and the first setting was not p
 
 **Wrong guess.** That the long queues were the cause. With short ones the wait was the same, so limiting commits was dropped.
 
-**Test.** `TestOnlyACrowdOfBulkTransfersGivesWayAndOnlyInAnOverload`.
-
 ## Played again
 
 By the same method, one run each but for the last row. Other work shared the machine, at a load of 37 to 155. Scale 0.1 itself did not fit the cores and disk at hand. No run broke a promise, or passed 337 MB.
@@ -47,3 +45,7 @@ Here 30 ordinary tablets and 150 that return meet one server on one core, within
 | That, and one large commit for each core in place of eight | 1.8, 0.6 | 14.5, 9.7 |
 
 Neither reliably helped the ordinary tablets, and both made the others wait nearly three times as long, so both were dropped. Probably those that are let in before the node knows that it is busy are enough to fill the core. Ending that would take priorities among requests that are already running, which Go's scheduler does not have.
+
+## The end of it
+
+A node now has such [priorities](../priority.md), and the first fix is gone. `TestOrdinaryReconnectsOvertakeNewTabletsWhichStillFinish` and `TestAnInteractiveJobOvertakesTheBacklogsOfItsRegion` take the script's place.
