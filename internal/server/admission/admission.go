@@ -49,22 +49,22 @@ type Control struct {
 	maxBuffers, maxBodies, maxLive int64
 	maxStalled, ownConnections     int64
 
-	mu             sync.Mutex
-	buffers        int64  // of all requests, in bytes
-	bulk           *share // the part of those that bulk transfers hold
-	rounds         *share // the changes that live replies are sending, apart from those
-	shared         map[sharedKey]sharedBytes
-	roundQueues    map[string]*list.List // of roundWaiter, by table
-	bodies         int64
-	stalled        int64 // see Ticket.Stall
-	live           int64 // in units of liveBytes
-	liveReplies    int64
-	lastPoll       time.Time // the latest turn that has been given out
-	devices        map[string]*device
-	tablets, feeds slotPool
-	watched        map[*Ticket]struct{}
-	watching       bool // a check of the links is due
-	cutOff         int64
+	mu               sync.Mutex
+	buffers          int64  // of all requests, in bytes
+	bulk             *share // the part of those that bulk transfers hold
+	rounds           *share // the changes that live replies are sending, apart from those
+	shared           map[sharedKey]sharedBytes
+	roundQueues      map[string]*list.List // of roundWaiter, by table
+	bodies           int64
+	stalled          int64 // see Ticket.Stall
+	live             int64 // in units of liveBytes
+	liveReplies      int64
+	lastPoll         time.Time // the latest turn that has been given out
+	devices          map[string]*device
+	tablets, batches slotPool
+	watched          map[*Ticket]struct{}
+	watching         bool // a check of the links is due
+	cutOff           int64
 
 	retries, bulkRetries retries
 	handshaking          decayingCount // devices that were let in, and whose requests are on their way
@@ -106,7 +106,7 @@ func newControl(memory int64, cores int, limits Limits) *Control {
 		maxLive:        memory / 2 / liveBytes,
 		devices:        map[string]*device{},
 		tablets:        slotPool{bulkheads: map[uint64]*bulkhead{}},
-		feeds:          slotPool{bulkheads: map[uint64]*bulkhead{}},
+		batches:        slotPool{bulkheads: map[uint64]*bulkhead{}},
 		watched:        map[*Ticket]struct{}{},
 		retries:        retries{leastRate: float64(30 * cores)},
 		bulkRetries:    retries{leastRate: float64(10 * cores)},

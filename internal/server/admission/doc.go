@@ -10,6 +10,7 @@
 //  2. A Ticket (ticket.go), which accounts for the request's memory until it ends. Until its token has been checked, its connection
 //     is in the Lobby (lobby.go). Each answer sets its memory aside in a Reservation (reservation.go) before it uses it.
 //  3. A slot (slots.go), which it holds while it waits for a commit or a barrier, and never while it waits for its link.
+//     Batch clients and large uploads have slots of their own, whose queue does not count for shedding.
 //  4. A bulkhead (bulkhead.go), if another node leads its shard, so that one slow leader cannot take all the slots.
 //
 // A request with large uploads first waits in a queue for such requests (Control.LargeCommits), so that few of the slots are theirs.

@@ -31,7 +31,7 @@ func (c *Control) Collector() prometheus.Collector {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		var size, used, waiting int64
-		for name, pool := range map[string]*slotPool{"slots": &c.tablets, "feed_slots": &c.feeds} {
+		for name, pool := range map[string]*slotPool{"slots": &c.tablets, "batch_slots": &c.batches} {
 			emit(name, int64(c.slots), int64(pool.used), int64(pool.queue.Len()))
 			for _, b := range pool.bulkheads {
 				size, used, waiting = size+b.calls.size, used+b.calls.used.Load(), waiting+b.calls.waiting.Load()

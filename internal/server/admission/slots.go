@@ -11,10 +11,10 @@ import (
 // slotsPerCore is enough to keep a core busy while commits take 0.1 s, and few enough that a core ten times slower finishes them in 2 s.
 const slotsPerCore = 128
 
-// A device with more than fewRequests under way on a node is a feed, such as a back office's. A tablet has two or three.
+// A device with more than fewRequests under way on a node is a batch client, such as a back office. A tablet has two or three.
 const fewRequests = 8
 
-// A slotPool is slots and the queue for them. Feeds have one of their own. Their requests are many and small, and come back
+// A slotPool is slots and the queue for them. Batch clients have one of their own. Their requests are many and small, and come back
 // at once, so in the tablets' they would fill the queue that decides shedding, and make the node seem far faster than it serves tablets.
 // Large uploads join them, since they keep their slots and their forwarded calls while they wait for an idle core.
 type slotPool struct {
@@ -28,12 +28,12 @@ type waiter struct {
 	granted chan struct{}
 }
 
-// OfFeed reports whether the request is one of many that its device had under way.
-func (t *Ticket) OfFeed() bool { return t.ofFeed }
+// OfBatchClient reports whether the request is one of many that its device had under way.
+func (t *Ticket) OfBatchClient() bool { return t.ofBatchClient }
 
 func (t *Ticket) pool() *slotPool {
-	if t.ofFeed || t.uploadsMuch {
-		return &t.control.feeds
+	if t.ofBatchClient || t.uploadsMuch {
+		return &t.control.batches
 	}
 	return &t.control.tablets
 }

@@ -48,21 +48,21 @@ func TestALongQueueShedsSyncsAloneAndLeavesNothingBehind(t *testing.T) {
 	})
 }
 
-func TestAFeedsRequestsNeitherKeepTabletsOutNorCountAsTheirs(t *testing.T) {
+func TestABatchClientsRequestsNeitherKeepTabletsOutNorCountAsTheirs(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const feeds, leader = 8, 1
+		const clients, leader = 8, 1
 		c := newControl(1<<40, 1, Limits{})
-		for n := range feeds * maxDeviceRequests {
-			ticket := admit(t, c, fmt.Sprint("office", n%feeds))
+		for n := range clients * maxDeviceRequests {
+			ticket := admit(t, c, fmt.Sprint("office", n%clients))
 			go func() {
-				if _, err := ticket.HoldSlot(t.Context()); err == nil && ticket.OfFeed() {
+				if _, err := ticket.HoldSlot(t.Context()); err == nil && ticket.OfBatchClient() {
 					_, _ = ticket.Forward(t.Context(), leader, 100) // it never ends
 				}
 			}()
 		}
 		synctest.Wait()
-		if served := c.retries.served.in(time.Now().Unix()); served != feeds*fewRequests || c.feeds.used != slotsPerCore {
-			t.Errorf("%d count as served, and the feeds have %d slots", served, c.feeds.used)
+		if served := c.retries.served.in(time.Now().Unix()); served != clients*fewRequests || c.batches.used != slotsPerCore {
+			t.Errorf("%d count as served, and the clients have %d slots", served, c.batches.used)
 		}
 		c.SpareCPU = func() bool { return true }
 		tablet, began := admit(t, c, "tablet"), time.Now()
@@ -74,6 +74,23 @@ func TestAFeedsRequestsNeitherKeepTabletsOutNorCountAsTheirs(t *testing.T) {
 			t.Errorf("a tablet got %v after %v", err, time.Since(began))
 		}
 	})
+}
+
+func TestALiveDeviceIsABatchClientOnlyWhileItsBurstLasts(t *testing.T) {
+	c := New(1 << 30)
+	if err := admit(t, c, "tablet").GoLiveKeeping(0); err != nil {
+		t.Fatal(err)
+	}
+	var burst []*Ticket
+	for range fewRequests + 1 {
+		burst = append(burst, admit(t, c, "tablet"))
+	}
+	for _, ticket := range burst {
+		ticket.Close()
+	}
+	if burst[fewRequests-1].OfBatchClient() || !burst[fewRequests].OfBatchClient() || admit(t, c, "tablet").OfBatchClient() {
+		t.Error("it was taken for one too soon, never, or for too long")
+	}
 }
 
 func TestARequestQueuesOnceAndHoldsOneSlot(t *testing.T) {

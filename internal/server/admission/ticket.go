@@ -24,15 +24,15 @@ type device struct {
 	bodies, live, stalled int64
 	liveReplies           int64
 	requests              int
-	isFeed                bool // until it has no request left
+	isBatchClient         bool // until it has none left but live replies
 }
 
 // Ticket is one admitted request.
 type Ticket struct {
-	control  *Control
-	name     string
-	ofFeed   bool
-	queueing longlock.Mutex // held by the one of its goroutines that waits for its slot
+	control       *Control
+	name          string
+	ofBatchClient bool
+	queueing      longlock.Mutex // held by the one of its goroutines that waits for its slot
 
 	// The control's mutex guards the rest.
 	device          *device
@@ -62,8 +62,9 @@ func (c *Control) Admit(name string) (*Ticket, error) {
 		return nil, overloaded(soonestRetry, deviceIsFull)
 	}
 	d.requests++
-	d.isFeed = d.isFeed || d.requests-int(d.liveReplies) > fewRequests
-	t := &Ticket{control: c, name: name, device: d, ofFeed: d.isFeed}
+	underWay := d.requests - int(d.liveReplies)
+	d.isBatchClient = underWay > fewRequests || d.isBatchClient && underWay > 1
+	t := &Ticket{control: c, name: name, device: d, ofBatchClient: d.isBatchClient}
 	t.addBuffersLocked(requestBytes)
 	return t, nil
 }
@@ -145,7 +146,7 @@ func (t *Ticket) Release(bytes int) {
 }
 
 // GoBulk counts a request with large uploads as a bulk transfer, or refuses it if those have their share already.
-// It waits with the feeds from now on, so it must hold no slot.
+// It waits with the batch clients from now on, so it must hold no slot.
 func (t *Ticket) GoBulk() error {
 	t.control.mu.Lock()
 	defer t.control.mu.Unlock()

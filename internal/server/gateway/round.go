@@ -35,7 +35,7 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 	if err != nil {
 		return err
 	}
-	if s.large() && !s.ticket.OfFeed() {
+	if s.large() && !s.ticket.OfBatchClient() {
 		release() // it is about to wait in the queue for large uploads
 	}
 	if !s.backlog() { // which waits for its turns, and at the gate would stand before ordinary reconnects

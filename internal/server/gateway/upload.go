@@ -26,8 +26,8 @@ const (
 	uploadBytes = 512
 	// largeUploads is several shifts' edits.
 	largeUploads = 16 << 10
-	// laggingFeed is a handful of writes.
-	laggingFeed = 1 << 10
+	// fewWrites is what a batch client's request has while that keeps up.
+	fewWrites = 1 << 10
 	// mostHeld of receipts wait for the end of a request that comes through a proxy. Later uploads are left for the next.
 	mostHeld = 8 << 20
 )
@@ -37,9 +37,9 @@ var errHeldEnough = &wire.Refusal{Code: wire.CodeOverloaded, Message: "the recei
 // large reports whether the request's uploads take the memory of a bulk transfer.
 func (s *session) large() bool { return s.uploadsSize > largeUploads }
 
-// backlog reports whether the request's uploads give way to interactive work. A feed that keeps up sends each write as it comes.
+// backlog reports whether the request's uploads give way to interactive work.
 func (s *session) backlog() bool {
-	return s.large() || s.ticket.OfFeed() && s.uploadsSize > laggingFeed
+	return s.large() || s.ticket.OfBatchClient() && s.uploadsSize > fewWrites
 }
 
 // receiveUploads queues the request's uploads in their lanes. Those that have more behind them start to commit meanwhile.
@@ -177,7 +177,7 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		return nil, errHeldEnough
 	}
 	leader, led := l.host.Leader(l.shard)
-	if led && l.uploadBytes.Load() > largeUploads { // a feed's request may be large too, but has little for each shard
+	if led && l.uploadBytes.Load() > largeUploads { // a batch client's request may be large too, but has little for each shard
 		release, err := l.budgets.LargeCommits.Take(ctx, 1)
 		if err != nil {
 			return nil, err
