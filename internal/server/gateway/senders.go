@@ -4,12 +4,19 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
-// sendsPerTurn take about a millisecond, after which all other work that is ready goes first.
-const sendsPerTurn = 96
+const (
+	// sendsAtOnce take about a millisecond. After a turn of one such batch or more, all other work that is ready goes first.
+	sendsAtOnce = 96
+	// A turn may last a third as long as that work then took. With turns of one length, the senders' share of a core would shrink as the
+	// run queue grows, heartbeats would come late, and the devices that left for that would come back as handshakes.
+	othersPerTurn = 3
+)
 
 // senders write to the live replies, one goroutine for each core, and never wait for a link. Go has no priorities, so with a
 // goroutine for each reply Raft's messages would stand behind the whole crowd.
@@ -51,17 +58,23 @@ func (s *senders) take(into []*liveReply) []*liveReply {
 }
 
 func (s *senders) run(ctx context.Context) {
-	turn, scratch := make([]*liveReply, sendsPerTurn), make([]byte, 0, maxWrite)
-	for {
+	batch, scratch := make([]*liveReply, sendsAtOnce), make([]byte, 0, maxWrite)
+	for waited := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.work:
 		}
-		for _, l := range s.take(turn) {
-			l.sendWithoutWaiting(scratch)
+		for began, more := clock.Now(), true; more; {
+			taken := s.take(batch)
+			for _, l := range taken {
+				l.sendWithoutWaiting(scratch)
+			}
+			more = len(taken) == len(batch) && clock.Since(began) < waited/othersPerTurn
 		}
-		clear(turn)
+		clear(batch)
+		yielded := clock.Now()
 		runtime.Gosched()
+		waited = clock.Since(yielded)
 	}
 }
