@@ -15,8 +15,8 @@ import (
 var shares = [...]float64{Backlog: 1.0 / 4, Bulk: 1.0 / 16}
 
 const (
-	// The shares are of at least a quarter of a core, also where other processes leave this one none.
-	leastCores = 0.25
+	// The shares are also of leastCores, so that they do not stand still where other processes leave this one no core.
+	leastCores = 1.0 / 32
 	// credit is how long a class may save up its share. A busy runtime wakes the dispatcher only every few tens of milliseconds.
 	credit = 40 * time.Millisecond
 )
