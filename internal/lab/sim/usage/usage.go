@@ -16,9 +16,6 @@ import (
 // interval is short enough that a Go heap's peak, which is given back slowly, is not missed.
 const interval = 100 * time.Millisecond
 
-// listInterval is how often a meter looks for new children. What one has used before then is counted late.
-const listInterval = 2 * time.Second
-
 // Usage is what has been used since the meter started.
 type Usage struct {
 	CPU     time.Duration // user and system
@@ -30,12 +27,10 @@ type Meter struct {
 	pid          func() int
 	withChildren bool
 
-	mu       sync.Mutex // guards the rest
-	lastPID  int
-	children []int
-	listed   time.Time             // when those were
-	last     map[int]time.Duration // each process's CPU time since its own start
-	total    Usage
+	mu      sync.Mutex // guards the rest
+	lastPID int
+	last    map[int]time.Duration // each process's CPU time since its own start
+	total   Usage
 }
 
 // NewMeter starts counting now. pid returns the process's id, or 0 while it is down.
@@ -74,19 +69,18 @@ func (m *Meter) Sample() Usage {
 		return m.total // it is down, or has only just started
 	}
 	if pid != m.lastPID {
-		m.lastPID, m.children, m.listed, m.last = pid, nil, time.Time{}, map[int]time.Duration{}
-	}
-	if m.withChildren && time.Since(m.listed) > listInterval {
-		m.children, m.listed = Children(pid), time.Now()
+		m.lastPID, m.last = pid, map[int]time.Duration{}
 	}
 	m.count(pid, cpu)
 	var resident uint64
 	if memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo(); err == nil {
 		resident = memory.RSS
 	}
-	for _, child := range m.children {
-		m.count(child, CPU(child))
-		resident += ownMemory(child)
+	if m.withChildren {
+		for _, child := range childrenWithin(listInterval, pid) {
+			m.count(child, CPU(child))
+			resident += ownMemory(child)
+		}
 	}
 	m.total.PeakRSS = max(m.total.PeakRSS, int64(resident))
 	return m.total
@@ -96,18 +90,6 @@ func (m *Meter) count(pid int, cpu time.Duration) {
 	if cpu > m.last[pid] {
 		m.total.CPU, m.last[pid] = m.total.CPU+cpu-m.last[pid], cpu
 	}
-}
-
-// Children lists a process's children. It reads the state of every process on the machine.
-func Children(pid int) (pids []int) {
-	if pid == 0 {
-		return nil
-	}
-	children, _ := (&process.Process{Pid: int32(pid)}).Children() // one that has ended has none
-	for _, child := range children {
-		pids = append(pids, int(child.Pid))
-	}
-	return pids
 }
 
 // ownMemory is what a process has resident, less the program's file, which it shares with its parent. It is 0 without Linux's /proc.
@@ -121,7 +103,7 @@ func ownMemory(pid int) uint64 {
 // ServerCPU is CPU with that of the process's running children.
 func ServerCPU(pid int) time.Duration {
 	total := CPU(pid)
-	for _, child := range Children(pid) {
+	for _, child := range childrenWithin(listInterval, pid) {
 		total += CPU(child)
 	}
 	return total

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"os/exec"
 	"testing"
-	"time"
 )
 
 func TestAServersChildrenCountWithIt(t *testing.T) {
@@ -24,7 +23,6 @@ func TestAServersChildrenCountWithIt(t *testing.T) {
 	if _, err := bufio.NewReader(out).ReadByte(); err != nil {
 		t.Fatal(err)
 	}
-	family.listed = time.Time{}
 	child := CPU(Children(pid())[0])
 	if got := family.Sample(); child == 0 || got.CPU < child || got.PeakRSS < 50e6 || ServerCPU(pid()) < child {
 		t.Errorf("the child has used %v and 50 MB, and the meter says %+v", child, got)
