@@ -47,7 +47,11 @@ func TestANodeHoldsMoreLiveTabletsThanItMayOpenFiles(t *testing.T) {
 	allGetAChange := func(id string) {
 		t.Helper()
 		eventually(t, func() string {
-			if live := status(t, c).Nodes[0].Live; live.Held < tablets {
+			s, err := c.Status(within(t))
+			if err != nil { // it queues behind the tablets' handshakes, for as long as the machine takes over those
+				return err.Error()
+			}
+			if live := s.Nodes[0].Live; live.Held < tablets {
 				return fmt.Sprintf("the node has %+v", live)
 			}
 			return ""
