@@ -1,19 +1,13 @@
 package connector
 
 import (
-	"context"
 	"flag"
 	"fmt"
-	"slices"
-	"strconv"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 
-	"github.com/grouplog/grouplog/client"
-	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 )
 
@@ -123,54 +117,4 @@ func BenchmarkSmallTransactions(b *testing.B) {
   SET LOCAL synchronous_commit = off; UPDATE work_order SET hours = hours + 1 WHERE id = n; COMMIT; END LOOP; END $$`, *benchRows))
 	s.measure(b, s.spawn().Pid, *benchRows, s.caughtUp)
 	s.wantNoDrift()
-}
-
-// A live tablet watches one order, which changes twenty times a second, while 1,000 other rows a second do.
-func BenchmarkCommitToTablet(b *testing.B) {
-	s := benchSite(b, false).init()
-	s.spawn()
-	s.caughtUp()
-	ctx, stop := context.WithCancel(b.Context())
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer stop()
-	tablet := s.tablet("ana", []string{auth.Everything}, nil, client.Need{Region: "district-0", Type: "order", From: "crew-1", To: "crew-1"})
-	s.held(tablet)
-	changed := tablet.Watch(ctx)
-	tasks.Go(func() { _ = tablet.Live(ctx) }) // it ends with ctx
-
-	const commits = 400
-	var sent [commits + 1]time.Time
-	arrived := make([]time.Time, 1, commits+1)
-	done := make(chan struct{})
-	tasks.Go(func() {
-		defer close(done)
-		for range changed {
-			order, err := tablet.Get(ctx, client.Ref{Region: "district-0", Type: "order", ID: "1"})
-			hours, _ := strconv.Atoi(fmt.Sprintf("%s", order.Fields["hours"]))
-			for len(arrived) <= hours {
-				arrived = append(arrived, time.Now())
-			}
-			if err != nil || hours == commits {
-				return
-			}
-		}
-	})
-	conn := s.connect()
-	defer disconnect(conn)
-	for n := 1; n <= commits; n++ {
-		time.Sleep(time.Until(sent[n-1].Add(50 * time.Millisecond)))
-		sent[n] = time.Now()
-		_, err := conn.Exec(ctx, "UPDATE work_order SET hours = hours + 1 WHERE id = ANY (1 || ARRAY(SELECT 2 + (random() * $1::int)::int FROM generate_series(1, 50)))", *benchRows)
-		must(b, err)
-	}
-	<-done
-	var waits []time.Duration
-	for n := 1; n <= commits; n++ {
-		waits = append(waits, arrived[n].Sub(sent[n]))
-	}
-	slices.Sort(waits)
-	b.ReportMetric(float64(waits[commits/2].Milliseconds()), "p50-ms")
-	b.ReportMetric(float64(waits[commits*99/100].Milliseconds()), "p99-ms")
-	b.ReportMetric(0, "ns/op")
 }
