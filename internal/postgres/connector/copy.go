@@ -134,7 +134,7 @@ func (f *follower) copyOutdated(ctx context.Context) error {
 			}
 			name := f.nextCopy()
 			if name == "" {
-				err := cmp.Or(f.keepUp(ctx), f.conn.Ping(ctx)) // an idle session would lose the lock
+				err := cmp.Or(f.keepUp(ctx), f.publishPart(ctx), f.conn.Ping(ctx)) // an idle session would lose the lock
 				return len(f.outdated())+len(f.stalls) == 0, err
 			}
 			if err := f.copyStep(ctx, name); err != nil {
@@ -200,16 +200,6 @@ func (f *follower) saveProgress(ctx context.Context) error {
 	return f.saveState(ctx)
 }
 
-// paged has the stream served between pages, so that a copy holds up no urgent change.
-func (f *follower) paged(ctx context.Context, publish func(context.Context, []source.Ref) error) func([]source.Ref) error {
-	return func(refs []source.Ref) error {
-		if err := publish(ctx, refs); err != nil {
-			return err
-		}
-		return f.keepUp(ctx)
-	}
-}
-
 func (f *follower) copySome(ctx context.Context, t *source.Type, c *copying) (done bool, err error) {
 	publish := f.publish
 	if t.Name == request.VerdictType {
@@ -255,7 +245,11 @@ func (f *follower) publishAfterStream(ctx context.Context, verdicts []source.Ref
 		return err
 	}
 	err := f.poll(ctx, "the verdicts wait for the stream to catch up", func() (bool, error) {
-		if err := f.keepUp(ctx); err != nil {
+		err := f.keepUp(ctx)
+		for err == nil && f.taken < now && len(f.bulk.parts) > 0 {
+			err = f.publishPart(ctx)
+		}
+		if err != nil {
 			return false, err
 		}
 		return f.taken >= now, f.conn.Ping(ctx) // an idle session would lose the lock

@@ -26,6 +26,8 @@ type follower struct {
 	*session
 	changes     *stream.Stream
 	takeover    takeover
+	bulk        bulkLane
+	lastTake    time.Time
 	taken       stream.LSN          // how far the stream has been published
 	unpublished int                 // of the Changes that have been taken
 	turns       int                 // the steps that copies have taken
@@ -40,11 +42,11 @@ func (s *session) follow(ctx context.Context, work func(*follower, context.Conte
 	if err := s.freeSlot(ctx); err != nil {
 		return err
 	}
-	options := stream.Options{Publication: source.Publication, Limit: source.PageRows}
+	options := stream.Options{Publication: source.Publication, Limit: source.PageRows, BulkLimit: bulkLimit}
 	for _, w := range s.plan.Watches {
 		options.Watches = append(options.Watches, w.Watch)
 	}
-	f := &follower{session: s, writers: map[string][]string{}, mended: time.Now()}
+	f := &follower{session: s, bulk: bulkLane{window: firstWindow}, writers: map[string][]string{}, mended: time.Now()}
 	if err := f.takeover.begin(ctx, s.conn, s.plan.Depth()); err != nil {
 		return err
 	}
@@ -99,30 +101,31 @@ func (f *follower) serve(ctx context.Context) (err error) {
 	if err := f.publishDeferred(ctx, nil); err != nil {
 		return err
 	}
-	upkeep, waits, spacing := time.NewTicker(pingPeriod), time.NewTicker(lockPeriod), time.NewTimer(0)
+	upkeep, waits := time.NewTicker(pingPeriod), time.NewTicker(lockPeriod)
 	defer upkeep.Stop()
 	defer waits.Stop()
-	defer spacing.Stop()
-	var ready <-chan struct{}
 	now := make(chan struct{})
 	close(now)
 	for err == nil {
 		var step <-chan struct{}
 		due := f.nextCopy()
-		if due != "" {
+		if due != "" || len(f.bulk.parts) > 0 {
 			step = now
 		}
+		ready, spaced := f.nextTake()
 		select {
-		case <-spacing.C:
-			ready = f.changes.Ready()
+		case <-spaced:
 		case <-ready:
-			ready = nil
-			spacing.Reset(batchSpacing)
 			err = f.take(ctx)
 		case <-f.landed():
 			err = f.settle(ctx)
 		case <-step:
-			err = f.copyStep(ctx, due)
+			if due != "" {
+				err = f.copyStep(ctx, due)
+			}
+			if err == nil {
+				err = f.publishPart(ctx)
+			}
 		case <-waits.C:
 			err = f.lookAtWaits(ctx)
 		case <-upkeep.C:
@@ -137,7 +140,18 @@ func (f *follower) serve(ctx context.Context) (err error) {
 	return err
 }
 
-// keepUp does what is due for the stream, without waiting. A copy calls it between pages, so that it holds up no urgent change.
+// nextTake returns one of two channels: the first receives when take is due, and the second when to ask again.
+func (f *follower) nextTake() (ready <-chan struct{}, spaced <-chan time.Time) {
+	if f.bulk.size >= bulkLimit {
+		return nil, nil
+	}
+	if early := batchSpacing - time.Since(f.lastTake); early > 0 {
+		return nil, time.After(early)
+	}
+	return f.changes.Ready(), nil
+}
+
+// keepUp does what is due for the small transactions, without waiting.
 func (f *follower) keepUp(ctx context.Context) error {
 	for {
 		select {
@@ -146,25 +160,64 @@ func (f *follower) keepUp(ctx context.Context) error {
 				return err
 			}
 		default:
+			if f.bulk.size >= bulkLimit {
+				return nil
+			}
 			return f.take(ctx)
 		}
 	}
 }
 
-// take publishes what the stream has told of, and confirms it once that is settled.
+// take publishes the small transactions that the stream has told of, and queues the large ones.
 func (f *follower) take(ctx context.Context) error {
 	taken := f.changes.Take()
+	f.lastTake = time.Now()
+	for _, part := range taken.Bulk {
+		f.noteTaken(part)
+		f.bulk.add(part)
+	}
+	taken.Bulk = nil
+	f.noteTaken(taken)
+	followers := 0
+	err := f.publishChanges(ctx, taken, func(page []source.Ref) error {
+		followers += len(page)
+		if followers > 2*source.PageRows {
+			return errManyFollowers
+		}
+		return nil
+	})
+	if errors.Is(err, errManyFollowers) { // publishing them again is harmless
+		f.bulk.add(taken)
+		return f.flush(ctx)
+	} else if err != nil {
+		return err
+	}
+	if n := len(f.bulk.parts); n > 0 { // the slot must not pass those
+		last := f.bulk.parts[n-1]
+		last.Through, taken.Through = max(last.Through, taken.Through), 0
+	}
+	return f.confirmOnceSettled(ctx, taken)
+}
+
+var errManyFollowers = errors.New("a small transaction has moved many related rows")
+
+func (f *follower) noteTaken(changes *stream.Changes) {
 	f.unpublished++
-	if f.unpublished == 1 || f.metrics.oldest.Load() == 0 {
-		f.metrics.noteOldest(taken.Oldest)
+	if oldest := f.metrics.oldest.Load(); oldest == 0 || !changes.Oldest.IsZero() && changes.Oldest.UnixMicro() < oldest {
+		f.metrics.noteOldest(changes.Oldest)
 	}
-	if err := f.publishChanges(ctx, taken); err != nil {
+	f.takeover.covers(changes)
+}
+
+// confirmOnceSettled is for changes that have been flushed, as have all before their Through.
+func (f *follower) confirmOnceSettled(ctx context.Context, changes *stream.Changes) error {
+	through, oldest := changes.Through, changes.Oldest
+	if err := f.takeover.pass(ctx, f.conn, through); err != nil {
 		return err
 	}
-	if err := f.takeover.pass(ctx, f.conn, taken.Through); err != nil {
-		return err
+	if parts := f.bulk.parts; len(parts) > 0 && (oldest.IsZero() || parts[0].Oldest.Before(oldest)) {
+		oldest = parts[0].Oldest
 	}
-	through, oldest := taken.Through, taken.Oldest
 	f.taken = max(f.taken, through)
 	f.afterFlights(func() {
 		f.changes.Confirm(through)
@@ -209,7 +262,8 @@ SELECT bool_and(pg_visible_in_snapshot((next + ((id - next + 2147483648) & 42949
 FROM pg_current_snapshot() snapshot, LATERAL (SELECT pg_snapshot_xmax(snapshot)::text::int8) n(next), unnest($1::int8[]) id`
 
 // publishChanges flushes every row that the changes may have touched. Types that may have changed whole are only noted.
-func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes) error {
+// It calls before with each page of related rows.
+func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes, before func([]source.Ref) error) error {
 	if len(changes.Transactions) == 0 {
 		return nil
 	}
@@ -233,9 +287,14 @@ func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes) 
 	if err := f.publish(ctx, rows); err != nil {
 		return err
 	}
-	follow := f.publishMoved
-	if f.takeover.covers(changes) {
-		follow = f.publish
+	replayed := f.takeover.covers(changes)
+	follow := func(ctx context.Context, page []source.Ref) error {
+		if err := before(page); err != nil {
+			return err
+		} else if replayed {
+			return f.publish(ctx, page)
+		}
+		return f.publishMoved(ctx, page)
 	}
 	for i, watch := range f.plan.Watches {
 		for _, followers := range watch.Followers {

@@ -26,6 +26,7 @@ type publisher struct {
 	stalls  map[string]stall
 	badRows int
 	puts    int64
+	shipped int // batches that had edits
 	// uncommitted is set if rows have been read since the last commit.
 	uncommitted bool
 }
@@ -171,6 +172,7 @@ func (s *session) ship(ctx context.Context, rows []source.Row) error {
 	var number int64
 	s.uncommitted = len(edits) == 0
 	if len(edits) > 0 {
+		s.shipped++
 		var batch pgx.Batch
 		edits, err = s.holdBack(ctx, &batch, f, edits)
 		if err != nil {

@@ -25,8 +25,9 @@ func (t *takeover) begin(ctx context.Context, conn *pgx.Conn, depth int) error {
 }
 
 // covers reports whether these changes' followers must be published whatever their placements say.
+// It must also be told of changes that are to wait, since later ones overtake them.
 func (t *takeover) covers(changes *stream.Changes) bool {
-	t.replayed = t.replayed || changes.First <= t.until
+	t.replayed = t.replayed || len(changes.Transactions) > 0 && changes.First <= t.until
 	return t.replayed
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/postgres/stream"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -62,7 +63,7 @@ func TestTheSlotPassesNoChangeOnTheWordOfACommitThatACrashCanUndo(t *testing.T) 
 		unflushed := s.texts("SELECT pg_current_wal_insert_lsn()")[0]
 		var changes *stream.Changes
 		s.eventually("the first commit", func() bool { changes = f.changes.Take(); return len(changes.Transactions) > 0 })
-		must(t, f.publishChanges(ctx, changes))
+		must(t, f.publishChanges(ctx, changes, func([]source.Ref) error { return nil }))
 		s.wantTexts("SELECT pg_current_wal_flush_lsn() >= '"+unflushed+"'", "true")
 		return nil
 	}))

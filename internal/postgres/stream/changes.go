@@ -28,20 +28,57 @@ type Touched struct {
 	All bool
 }
 
-// Changes come from committed transactions. The last of those may go on in the next Changes.
+// Changes come from committed transactions.
 type Changes struct {
 	Touched      []Touched // by watch
 	Transactions []uint32
 	First        LSN       // where the first of them committed
 	Oldest       time.Time // and when
-	// Through is the position to confirm once these and all earlier changes have been dealt with, or 0. It also advances over
+	// Bulk has the changes of large transactions, in order and in parts. The last transaction may go on in the next Changes.
+	// Only small ones are left in Touched, each of them whole, so that they need not wait for those.
+	Bulk []*Changes
+	// Through is the position to confirm once these, their Bulk and all earlier changes have been dealt with, or 0. It also advances over
 	// the WAL of other tables and databases, which an idle slot would otherwise hold.
 	Through LSN
+	// Size is about what the keys of Touched take in memory.
+	Size int
 }
 
+// watchedKey is a change under a watch. With all, it is Touched.All.
 type watchedKey struct {
 	watch int
 	key   Key
+	all   bool
+}
+
+// gathering is Changes that still grow.
+type gathering struct {
+	*Changes
+	seen map[watchedKey]struct{}
+}
+
+func (g *gathering) restart(watches int) (done *Changes) {
+	done, g.Changes = g.Changes, &Changes{Touched: make([]Touched, watches)}
+	clear(g.seen)
+	return done
+}
+
+func (g *gathering) size() int { return max(len(g.seen), len(g.Transactions)) }
+
+func (g *gathering) add(of *pglogrepl.BeginMessage, change watchedKey) {
+	const perKey = 24
+	if len(g.Transactions) == 0 {
+		g.First, g.Oldest = of.FinalLSN, of.CommitTime
+	}
+	if len(g.Transactions) == 0 || g.Transactions[len(g.Transactions)-1] != of.Xid {
+		g.Transactions = append(g.Transactions, of.Xid)
+	}
+	touched := &g.Touched[change.watch]
+	touched.All = touched.All || change.all
+	if _, repeated := g.seen[change]; !repeated && !touched.All {
+		g.seen[change] = struct{}{}
+		touched.Keys, g.Size = append(touched.Keys, change.key), g.Size+perKey+len(change.key)
+	}
 }
 
 // projection finds a watch's columns in the tuples of one relation.
@@ -50,29 +87,72 @@ type projection struct {
 	columns []int // nil if one is missing
 }
 
+// smallTransaction is the most changes of one that is not bulk. A row counts under each of its watches, and twice if its old key is shown.
+const smallTransaction = 1000
+
 // decoder turns pgoutput's messages into Changes.
 type decoder struct {
-	watches   []Watch
+	Options
 	relations map[uint32][]projection
 	open      *pglogrepl.BeginMessage // the transaction that is being sent
-	changes   *Changes
-	seen      map[watchedKey]struct{}
+	held      []watchedKey            // its changes, until it is known to be small or large
+	isLarge   bool
+	through   LSN // the highest Changes.Through
+
+	small, large gathering
+	bulkSize     int // of small.Bulk
 }
 
-func newDecoder(watches []Watch) *decoder {
-	d := &decoder{watches: watches, relations: map[uint32][]projection{}, seen: map[watchedKey]struct{}{}}
-	d.take()
+func newDecoder(options Options) *decoder {
+	d := &decoder{Options: options, relations: map[uint32][]projection{}}
+	for _, g := range []*gathering{&d.small, &d.large} {
+		g.seen = map[watchedKey]struct{}{}
+		g.restart(len(d.Watches))
+	}
 	return d
 }
 
 func (d *decoder) take() *Changes {
-	taken := d.changes
-	d.changes = &Changes{Touched: make([]Touched, len(d.watches))}
-	clear(d.seen)
-	return taken
+	d.endPart()
+	d.bulkSize = 0
+	return d.small.restart(len(d.Watches))
 }
 
-func (d *decoder) size() int { return max(len(d.seen), len(d.changes.Transactions)) }
+func (d *decoder) endPart() {
+	if len(d.large.Transactions) > 0 {
+		d.bulkSize += d.large.Size
+		d.small.Bulk = append(d.small.Bulk, d.large.restart(len(d.Watches)))
+	}
+}
+
+func (d *decoder) full() bool { return d.small.size() >= d.Limit || d.bulkSize >= d.BulkLimit }
+
+// ready reports whether a part of a large transaction waits, or no transaction is under way.
+func (d *decoder) ready() bool { return !d.inTransaction() || len(d.small.Bulk) > 0 }
+
+func (d *decoder) advance(to LSN) {
+	d.through = max(d.through, to)
+	d.small.Through = d.through
+}
+
+// forgetOpen is for a transaction that has ended, or will be sent again.
+func (d *decoder) forgetOpen() { d.open, d.held, d.isLarge = nil, d.held[:0], false }
+
+// touch notes a change of the open transaction.
+func (d *decoder) touch(change watchedKey) {
+	d.held = append(d.held, change)
+	d.isLarge = d.isLarge || len(d.held) > smallTransaction
+	if !d.isLarge {
+		return
+	}
+	for _, change := range d.held {
+		d.large.add(d.open, change)
+		if d.large.size() >= d.Limit {
+			d.endPart()
+		}
+	}
+	d.held = d.held[:0]
+}
 
 func (d *decoder) inTransaction() bool { return d.open != nil }
 
@@ -80,7 +160,7 @@ func (d *decoder) decode(data []byte) error {
 	if len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
 		if !d.inTransaction() {
-			d.changes.Through = max(d.changes.Through, keepalive.ServerWALEnd)
+			d.advance(keepalive.ServerWALEnd)
 		}
 		return err
 	}
@@ -96,7 +176,11 @@ func (d *decoder) decode(data []byte) error {
 	case *pglogrepl.BeginMessage:
 		d.open = m
 	case *pglogrepl.CommitMessage:
-		d.open, d.changes.Through = nil, max(d.changes.Through, m.TransactionEndLSN)
+		for _, change := range d.held {
+			d.small.add(d.open, change)
+		}
+		d.forgetOpen()
+		d.advance(m.TransactionEndLSN)
 	case *pglogrepl.RelationMessage:
 		d.describe(m)
 	case *pglogrepl.InsertMessage:
@@ -109,7 +193,7 @@ func (d *decoder) decode(data []byte) error {
 	case *pglogrepl.TruncateMessage:
 		for _, relation := range m.RelationIDs {
 			for _, p := range d.relations[relation] {
-				d.touch(p.watch).All = true
+				d.touch(watchedKey{watch: p.watch, all: true})
 			}
 		}
 	}
@@ -120,7 +204,7 @@ func (d *decoder) decode(data []byte) error {
 func (d *decoder) describe(m *pglogrepl.RelationMessage) {
 	const inReplicaIdentity = 1
 	var projections []projection
-	for i, watch := range d.watches {
+	for i, watch := range d.Watches {
 		if !slices.Contains(watch.Relations, m.RelationID) {
 			continue
 		}
@@ -145,8 +229,7 @@ func (d *decoder) note(relation uint32, tuple, old *pglogrepl.TupleData) {
 	}
 watches:
 	for _, p := range d.relations[relation] {
-		touched := d.touch(p.watch)
-		touched.All = touched.All || p.columns == nil
+		change := watchedKey{watch: p.watch, all: p.columns == nil}
 		var key []byte
 		for _, at := range p.columns {
 			column := tuple.Columns[at]
@@ -156,28 +239,12 @@ watches:
 			if column.DataType == pglogrepl.TupleDataTypeNull {
 				continue watches // it equals nothing
 			}
-			touched.All = touched.All || column.DataType != pglogrepl.TupleDataTypeText
+			change.all = change.all || column.DataType != pglogrepl.TupleDataTypeText
 			key = append(append(key, column.Data...), 0)
 		}
-		if touched.All {
-			continue
+		if !change.all {
+			change.key = Key(key[:len(key)-1])
 		}
-		entry := watchedKey{p.watch, Key(key[:len(key)-1])}
-		if _, repeated := d.seen[entry]; !repeated {
-			d.seen[entry] = struct{}{}
-			touched.Keys = append(touched.Keys, entry.key)
-		}
+		d.touch(change)
 	}
-}
-
-// touch notes that the open transaction has changed something under a watch.
-func (d *decoder) touch(watch int) *Touched {
-	c := d.changes
-	if len(c.Transactions) == 0 {
-		c.First, c.Oldest = d.open.FinalLSN, d.open.CommitTime
-	}
-	if len(c.Transactions) == 0 || c.Transactions[len(c.Transactions)-1] != d.open.Xid {
-		c.Transactions = append(c.Transactions, d.open.Xid)
-	}
-	return &c.Touched[watch]
 }

@@ -50,7 +50,7 @@ func namesStandby(setting, name string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return word == "*" || strings.EqualFold(word, name) })
 }
 
-// reopen moves the slot of a closed stream, and starts again from there. The changes that were not confirmed come again.
+// reopen moves the slot of a closed stream, and starts again after the last transaction that it has read whole.
 func (s *Stream) reopen(ctx context.Context) error {
 	const (
 		move  = "SELECT pg_replication_slot_advance(slot_name, $2) FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn < $2"
@@ -70,7 +70,8 @@ func (s *Stream) reopen(ctx context.Context) error {
 	// Both the move and the start decode the WAL since the oldest open transaction. They get a small share of the time.
 	s.advanced = advance{to, time.Now().Add(max(advancePeriod, 20*time.Since(began)))}
 	s.mu.Lock()
-	s.decoder.open = nil
+	s.decoder.forgetOpen()
+	from := s.decoder.through
 	s.mu.Unlock()
-	return s.start(ctx)
+	return s.start(ctx, from)
 }

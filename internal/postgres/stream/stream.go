@@ -24,8 +24,10 @@ type LSN = pglogrepl.LSN
 type Options struct {
 	Slot, Publication string
 	Watches           []Watch
-	// Limit is the number of keys or transactions at which the stream waits for Take. The rest of a large transaction waits in PostgreSQL.
+	// Limit is the number of keys or transactions at which the stream waits for Take, and the most keys in a part of the Bulk.
 	Limit int
+	// BulkLimit is the Size of the Bulk at which it waits too. The rest waits in PostgreSQL, and so does all that has committed later.
+	BulkLimit int
 }
 
 // statusPeriod is the longest that PostgreSQL goes without word. It ends a connection that is silent for wal_sender_timeout.
@@ -64,22 +66,23 @@ func Open(ctx context.Context, config *pgconn.Config, options Options) (*Stream,
 		return nil, err
 	}
 	s := &Stream{
-		options: options, config: config, side: side, decoder: newDecoder(options.Watches), advanced: advance{next: time.Now().Add(advancePeriod)},
+		options: options, config: config, side: side, decoder: newDecoder(options), advanced: advance{next: time.Now().Add(advancePeriod)},
 		ready: make(chan struct{}, 1), taken: make(chan struct{}, 1), report: make(chan struct{}, 1),
 	}
-	if err := s.start(ctx); err != nil {
+	if err := s.start(ctx, 0); err != nil {
 		return nil, errors.Join(err, side.Close(ctx))
 	}
 	return s, nil
 }
 
-func (s *Stream) start(ctx context.Context) (err error) {
+// start passes over the transactions that have committed before a position, without confirming them.
+func (s *Stream) start(ctx context.Context, from LSN) (err error) {
 	s.conn, err = Connect(ctx, s.config)
 	if err != nil {
 		return err
 	}
 	arguments := []string{"proto_version '1'", fmt.Sprintf("publication_names '%s'", s.options.Publication)}
-	if err := pglogrepl.StartReplication(ctx, s.conn, s.options.Slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: arguments}); err != nil {
+	if err := pglogrepl.StartReplication(ctx, s.conn, s.options.Slot, from, pglogrepl.StartReplicationOptions{PluginArgs: arguments}); err != nil {
 		return errors.Join(err, s.conn.Close(ctx))
 	}
 	return nil
@@ -156,7 +159,7 @@ func (s *Stream) receive(ctx context.Context, frontend *pgproto3.Frontend) error
 func (s *Stream) accept(ctx context.Context, data []byte) error {
 	for {
 		s.mu.Lock()
-		if s.decoder.size() < s.options.Limit {
+		if !s.decoder.full() {
 			break
 		}
 		s.mu.Unlock()
@@ -169,7 +172,7 @@ func (s *Stream) accept(ctx context.Context, data []byte) error {
 	}
 	defer s.mu.Unlock()
 	err := s.decoder.decode(data)
-	if !s.decoder.inTransaction() { // so a transaction within the limit is mostly taken whole
+	if s.decoder.ready() {
 		loops.Signal(s.ready)
 	}
 	return err

@@ -28,7 +28,7 @@ func TestALargeTransactionComesInBoundedPartsAndIsConfirmedOnlyAtItsEnd(t *testi
 	_, err = conn.Exec(ctx, "INSERT INTO t SELECT generate_series(1, $1::int)", rows)
 	must(err)
 
-	s, err := Open(ctx, &conn.Config().Config, Options{Slot: "s", Publication: "p", Limit: limit, Watches: []Watch{{[]uint32{table}, []string{"id"}}}})
+	s, err := Open(ctx, &conn.Config().Config, Options{Slot: "s", Publication: "p", Limit: limit, BulkLimit: 1, Watches: []Watch{{[]uint32{table}, []string{"id"}}}})
 	must(err)
 	ended := make(chan error, 1)
 	go func() { ended <- s.Run(ctx) }()
@@ -40,14 +40,20 @@ func TestALargeTransactionComesInBoundedPartsAndIsConfirmedOnlyAtItsEnd(t *testi
 			t.Fatal(err)
 		}
 		changes := s.Take()
-		keys := changes.Touched[0].Keys
-		if len(keys) > limit || len(keys) > 0 && len(changes.Transactions) != 1 {
-			t.Fatalf("%d keys of the transactions %v", len(keys), changes.Transactions)
+		if len(changes.Transactions) > 0 || len(changes.Bulk) > 1+smallTransaction/limit {
+			t.Fatalf("the small transactions %v, and %d parts of large ones", changes.Transactions, len(changes.Bulk))
 		}
-		for _, key := range keys {
-			seen[key] = true
+		for _, part := range changes.Bulk {
+			keys := part.Touched[0].Keys
+			if len(keys) > limit || len(part.Transactions) != 1 {
+				t.Fatalf("%d keys of the transactions %v", len(keys), part.Transactions)
+			}
+			for _, key := range keys {
+				seen[key] = true
+			}
+			commit = max(commit, part.First)
 		}
-		commit, through = max(commit, changes.First), max(through, changes.Through)
+		through = max(through, changes.Through)
 	}
 	if len(seen) != rows {
 		t.Errorf("the commit can be confirmed after %d rows", len(seen))

@@ -1,0 +1,97 @@
+package connector
+
+import (
+	"context"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/postgres/source"
+	"github.com/grouplog/grouplog/internal/postgres/stream"
+)
+
+// Large transactions and copies are *bulk*, and small transactions overtake them. That is sound since a row is always published as it is now.
+// Bulk goes a page at a time, and only so many pages are under way as the cluster takes in a moment: each region's uploads keep their order,
+// so a dispatch waits for all that have left. See journal/postgres-bulk.md.
+
+const (
+	// bulkLimit is the memory for the keys of large transactions, both in the stream and in the lane: together about two million.
+	bulkLimit = 32 << 20
+	// bulkDelay is how long a page should take until it is settled.
+	bulkDelay = 600 * time.Millisecond
+	// The window leaves some flights to the small transactions.
+	leastWindow, firstWindow, widestWindow = 2, 4, maxFlights * 3 / 4
+)
+
+type bulkLane struct {
+	parts        []*stream.Changes // the first stays until it has been flushed
+	size         int               // of those
+	sent, window int               // the pages that are under way, and that may be
+	shipped      int               // publisher.shipped when the last page had ended
+}
+
+func (l *bulkLane) add(part *stream.Changes) {
+	l.parts, l.size = append(l.parts, part), l.size+part.Size
+}
+
+// publishPart publishes the first part of the large transactions, if there is one.
+func (f *follower) publishPart(ctx context.Context) error {
+	if len(f.bulk.parts) == 0 {
+		return nil
+	}
+	part := f.bulk.parts[0]
+	if err := f.publishChanges(ctx, part, func([]source.Ref) error { return f.endPage(ctx) }); err != nil {
+		return err
+	}
+	f.bulk.parts[0], f.bulk.parts, f.bulk.size = nil, f.bulk.parts[1:], f.bulk.size-part.Size
+	if err := f.confirmOnceSettled(ctx, part); err != nil {
+		return err
+	}
+	return f.endPage(ctx)
+}
+
+// endPage sends the bulk that has been published so far, and serves the small transactions until there is room for more.
+func (f *follower) endPage(ctx context.Context) error {
+	if err := f.flush(ctx); err != nil {
+		return err
+	}
+	if l, began := &f.bulk, time.Now(); f.shipped != l.shipped {
+		l.sent++
+		f.afterFlights(func() {
+			if time.Since(began) > bulkDelay {
+				l.window = max(l.window-1, leastWindow)
+			} else if l.sent >= l.window {
+				l.window = min(l.window+1, widestWindow)
+			}
+			l.sent--
+		})
+	}
+	ping := time.NewTicker(pingPeriod)
+	defer ping.Stop()
+	err := f.keepUp(ctx)
+	for err == nil && f.bulk.sent >= f.bulk.window {
+		ready, spaced := f.nextTake()
+		select {
+		case <-spaced:
+		case <-ready:
+			err = f.take(ctx)
+		case <-f.landed():
+			err = f.settle(ctx)
+		case <-ping.C:
+			err = f.conn.Ping(ctx) // an idle session would lose the lock
+		}
+	}
+	f.bulk.shipped = f.shipped
+	return err
+}
+
+// paged makes bulk of the pages of a copy. Large transactions take turns with it.
+func (f *follower) paged(ctx context.Context, publish func(context.Context, []source.Ref) error) func([]source.Ref) error {
+	return func(refs []source.Ref) error {
+		if err := publish(ctx, refs); err != nil {
+			return err
+		}
+		if err := f.endPage(ctx); err != nil {
+			return err
+		}
+		return f.publishPart(ctx)
+	}
+}

@@ -1,0 +1,55 @@
+package connector
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// gates has reads of the table long stop at its first and its last row, for as long as the test holds their locks.
+const gates = `CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+  WHILE id IN (1, 30000) AND NOT pg_try_advisory_xact_lock_shared(id) LOOP
+    PERFORM set_config('application_name', 'at gate ' || id, true), pg_sleep(0.01);
+  END LOOP;
+  RETURN id % 10000 = 0;
+END$$;`
+
+// passGates has the connector wait at the first gate until it has read a dispatch. That must then arrive while the second gate is shut.
+func (s *site) passGates(bulk string, record string) {
+	r := s.run()
+	s.caughtUp()
+	gates := s.open("SELECT pg_advisory_lock(1), pg_advisory_lock(30000); COMMIT")
+	s.sql(bulk)
+	s.awaitSQL("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'at gate 1'")
+	s.sql("INSERT INTO t VALUES (1, 1)")
+	s.awaitSQL("SELECT sent_lsn >= '" + s.texts("SELECT pg_current_wal_flush_lsn()")[0] + "' AND reply_time > '" +
+		s.texts("SELECT now() + '1s'")[0] + "' FROM pg_stat_replication") // it has had time to read that
+	gates("SELECT pg_advisory_unlock(1)")
+	s.eventually("the dispatch", func() bool { return slices.Contains(s.records(), `r/t/1  {"v":1}`) })
+	if lag := r.metric("lag_seconds"); lag == "0" {
+		s.t.Error("the bulk does not count as lag")
+	}
+
+	// The slot has not passed the bulk, so the next connector publishes the rest.
+	r.stop()
+	gates("SELECT pg_advisory_unlock(30000)")
+	s.run()
+	s.want(fmt.Sprintf(record, 10000), fmt.Sprintf(record, 20000), fmt.Sprintf(record, 30000), `r/t/1  {"v":1}`)
+}
+
+func TestADispatchOvertakesALargeTransaction(t *testing.T) {
+	const schema = "CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE long (LIKE t INCLUDING ALL); INSERT INTO long SELECT generate_series(1, 30000);"
+	s := newSite(t, schema+gates, plain("v")+strings.ReplaceAll(plain("v"), "'t'", "'long'")+"where = 'gate(id)'").init()
+	s.passGates("UPDATE long SET v = 2", `r/long/%d  {"v":2}`)
+}
+
+func TestADispatchOvertakesTheRowsThatASmallTransactionMoves(t *testing.T) {
+	const schema = `CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE depot (id int PRIMARY KEY, region text); INSERT INTO depot VALUES (1, 'old');
+CREATE TABLE long (id int PRIMARY KEY, depot int); INSERT INTO long SELECT generate_series(1, 30000), 1;`
+	s := newSite(t, schema+gates, plain("v")+`[[publish]]
+table = "depot"
+region = "region"
+related = [{ table = "long", type = "long", on = { depot = "id" }, where = "gate(id)", columns = ["depot"] }]`).init()
+	s.passGates("UPDATE depot SET region = 'new'", `new/long/%d  {"depot":1}`)
+}

@@ -1,0 +1,44 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+)
+
+func TestBothSidesRaceBesideBulk(t *testing.T) { raceUnder(t, (*race).besideBulk) }
+
+// bulkChanges each take several pages. The orders in the east are theirs alone, and the first of those has thousands of steps.
+var bulkChanges = []string{
+	"UPDATE work_order SET phone = '$n', crew = chr(97 + (id + $n) % 3) WHERE id >= 100000",
+	"UPDATE work_order SET status = (ARRAY['open', 'onsite', 'closed'])[1 + (id + $n) % 3] WHERE id >= 100000",
+	"UPDATE work_order SET crew = chr(97 + $n % 3), status = 'open' WHERE id = 100000",
+}
+
+// besideBulk has the usual faults meet large transactions, which also change the rows that the small ones do.
+func (r *race) besideBulk() []fault {
+	r.sql(`INSERT INTO work_order (id, district, crew) SELECT n, 'east', 'a' FROM generate_series(100000, 106000) n;
+INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
+	var worker sync.WaitGroup
+	r.t.Cleanup(worker.Wait)
+	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
+	worker.Go(func() {
+		for ctx := r.t.Context(); loops.Sleep(ctx, time.Duration(random.IntN(3000))*time.Millisecond); {
+			script := bulkChanges[random.IntN(len(bulkChanges))] + ";" + dispatches[random.IntN(len(dispatches))]
+			fill := strings.NewReplacer("$order", fmt.Sprint(1+random.IntN(raceOrders)), "$step", fmt.Sprint(random.IntN(100)), "$n", fmt.Sprint(random.IntN(100)))
+			if conn, err := r.db.Connect(ctx); err == nil {
+				r.working.RLock()
+				_, _ = conn.Exec(context.WithoutCancel(ctx), fill.Replace(script)) // the rows are the truth
+				r.working.RUnlock()
+				disconnect(conn)
+			}
+		}
+	})
+	return r.faults()
+}
