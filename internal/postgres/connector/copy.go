@@ -119,11 +119,16 @@ func (f *follower) nextCopy() (next string) {
 	return next
 }
 
-// copyOutdated is all the work of init and resync. They wait for locks and writers, and fail for any other trouble.
-func (f *follower) copyOutdated(ctx context.Context) error {
+// copyAll is all the work of a first init and of resync.
+func (f *follower) copyAll(ctx context.Context) error {
 	if err := f.planCopies(ctx); err != nil {
 		return err
 	}
+	return f.copyOutdated(ctx, func() bool { return false })
+}
+
+// copyOutdated ends once no copy is due, and nothing else is busy. It waits for locks and writers, and fails for any other trouble.
+func (f *follower) copyOutdated(ctx context.Context, busy func() bool) error {
 	return f.poll(ctx, "", func() (bool, error) {
 		for {
 			if err := f.lookAtWaits(ctx); err != nil {
@@ -134,14 +139,26 @@ func (f *follower) copyOutdated(ctx context.Context) error {
 			}
 			name := f.nextCopy()
 			if name == "" {
-				err := cmp.Or(f.keepUp(ctx), f.publishPart(ctx), f.conn.Ping(ctx)) // an idle session would lose the lock
-				return len(f.outdated())+len(f.stalls) == 0, err
+				err := f.catchUp(ctx)
+				return len(f.outdated())+len(f.stalls) == 0 && !busy(), err
 			}
 			if err := f.copyStep(ctx, name); err != nil {
 				return false, err
 			}
 		}
 	})
+}
+
+// catchUp publishes what the stream has now.
+func (f *follower) catchUp(ctx context.Context) error {
+	err := f.keepUp(ctx)
+	for n := len(f.bulk.parts); n > 0 && err == nil; n-- {
+		err = f.publishPart(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return f.conn.Ping(ctx) // an idle session would lose the lock
 }
 
 // copyStep takes a type's copy a little further.
@@ -245,14 +262,8 @@ func (f *follower) publishAfterStream(ctx context.Context, verdicts []source.Ref
 		return err
 	}
 	err := f.poll(ctx, "the verdicts wait for the stream to catch up", func() (bool, error) {
-		err := f.keepUp(ctx)
-		for err == nil && f.taken < now && len(f.bulk.parts) > 0 {
-			err = f.publishPart(ctx)
-		}
-		if err != nil {
-			return false, err
-		}
-		return f.taken >= now, f.conn.Ping(ctx) // an idle session would lose the lock
+		err := f.catchUp(ctx)
+		return f.taken >= now, err
 	})
 	if err != nil {
 		return err

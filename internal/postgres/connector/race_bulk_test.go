@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,5 +41,23 @@ INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 			}
 		}
 	})
-	return r.faults()
+	return append(r.faults(), slices.Repeat([]fault{{"change the configuration, and back", r.reconfigure}}, 2)...)
+}
+
+// reconfigure gives the steps another field and every section another number. It then takes that back, with an init that may be interrupted.
+func (r *race) reconfigure() {
+	usual := r.config
+	r.configure(strings.Replace(utilityMapping, "[[publish]]", `[[publish]]
+table = "work_order"
+type = "summary"
+region = "district"
+columns = ["status"]
+[[publish]]`, 1))
+	r.config.Publish[1].Related[0].Columns = []string{"note", "order_id"}
+	r.withRequests().init().config = usual
+	ctx, interrupt := context.WithTimeout(r.t.Context(), time.Duration(r.random.IntN(1500))*time.Millisecond)
+	defer interrupt()
+	if _, err := r.connector().Init(ctx, r.cluster.Admin()); err != nil {
+		r.init()
+	}
 }

@@ -32,6 +32,7 @@ type session struct {
 	reached   atomic.Pointer[time.Time] // when the cluster last answered a heartbeat
 	witnessed cluster.Testimony
 	mayDefer  bool // see outage.go
+	afresh    bool // init or resync copies every type
 	*publisher
 }
 

@@ -34,8 +34,8 @@ type Copied struct {
 	BadRows int
 }
 
-// Init prepares the database and the cluster for the configuration, whether it is their first or a changed one, and copies the rows.
-// A connector that is running stands by meanwhile, and then goes on with this configuration.
+// Init prepares the database and the cluster for the configuration, whether it is their first or a changed one, and copies the types that have changed.
+// It does the work of a connector that is running meanwhile, which stands by, and then goes on with this configuration.
 func (c *Connector) Init(ctx context.Context, operator *admin.Client) (Copied, error) {
 	return c.setUp(ctx, operator, false)
 }
@@ -110,12 +110,16 @@ func (s *session) catchUpAll(ctx context.Context, operator *admin.Client) (Copie
 	if err := s.keepingLock(ctx, s.recoverRequests); err != nil {
 		return Copied{}, err
 	}
-	if s.state.Mapping.Answered() != nil {
+	work := (*follower).copyAndServe
+	if s.afresh {
+		work = (*follower).copyAll
+	}
+	if s.afresh && s.state.Mapping.Answered() != nil {
 		if err := s.keepingLock(ctx, func(ctx context.Context) error { return s.decideRequests(ctx, false) }); err != nil {
 			return Copied{}, err
 		}
 	}
-	if err := s.follow(ctx, (*follower).copyOutdated); err != nil {
+	if err := s.follow(ctx, work); err != nil {
 		return Copied{}, err
 	}
 	return Copied{Records: s.puts, BadRows: s.badRows}, removeRules(ctx, operator, retired)
@@ -191,7 +195,7 @@ func (s *session) createOnce(ctx context.Context, table, script string) error {
 	return err
 }
 
-// adopt stores the configuration, with every type due to be copied, and makes the rules, the publication and the slot.
+// adopt stores the configuration, with the types that it changes due to be copied, and makes the rules, the publication and the slot.
 func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool) error {
 	err := s.loadState(ctx)
 	first := errors.Is(err, errNoState)
@@ -204,6 +208,8 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 	if err != nil {
 		return err
 	}
+	was := *s.state
+	s.afresh = first || resync || was.Survey
 	var ruled connectorRules
 	err = s.keepingLock(ctx, func(ctx context.Context) (err error) {
 		err = s.meetCluster(ctx)
@@ -229,8 +235,15 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 			return err
 		}
 	}
+	var kept map[string]string
+	if !s.afresh {
+		kept, err = s.unchangedTypes(ctx, &was)
+	}
+	if err != nil {
+		return err
+	}
 	for _, name := range s.plan.TypeNames() {
-		s.state.Copied[name] = ""
+		s.state.Copied[name] = kept[name]
 	}
 	s.state.Format, s.state.Bindings, s.state.Survey = format, s.plan.Bindings(s.state.Bindings), s.state.Survey || resync
 	err = s.keepingLock(ctx, func(ctx context.Context) error { return s.addRules(ctx, operator, ruled) })

@@ -122,3 +122,29 @@ func (t *table) renamings(columns []column) string {
 	}
 	return list(columns, " ", func(_ int, c column) string { return c.Version })
 }
+
+// Unchanged reports whether a type of an earlier mapping makes the same records of the same rows, apart from their marks.
+func (t *Type) Unchanged(earlier *Type) bool {
+	return earlier != nil && earlier.Trouble == nil && t.Trouble == nil && t.definition() == earlier.definition()
+}
+
+// definition is all that the mapping says of the type, with what its names stand for. What it says of other types does not count.
+func (t *Type) definition() string {
+	var b strings.Builder
+	expression := func(of *table, sql string) {
+		fmt.Fprintf(&b, "%q %v\n", sql, of.columnsIn(sql))
+	}
+	for _, n := range t.nodes {
+		for _, f := range n.fields {
+			fmt.Fprintf(&b, "field %q ", f.name)
+			expression(n.table, f.sql)
+		}
+		for _, link := range n.chain() {
+			fmt.Fprintln(&b, "from", link.table.OID, link.table.Member, link.columns, link.parentColumns)
+			for _, sql := range []string{link.Where, link.region, link.place} {
+				expression(link.table, sql)
+			}
+		}
+	}
+	return b.String()
+}
