@@ -63,6 +63,7 @@ func (s *session) markOutdated(ctx context.Context, types []string) error {
 		return nil
 	}
 	for _, name := range types {
+		s.uncounted = s.uncounted || s.state.Copied[name] != ""
 		s.state.Copied[name] = ""
 		delete(s.copies, name)
 	}

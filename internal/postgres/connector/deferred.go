@@ -31,6 +31,7 @@ func (s *session) deferRows(ctx context.Context, owed []source.Ref) error {
 	}
 	var batch pgx.Batch
 	s.queueDeferred(&batch, owed)
+	s.uncounted = true
 	return s.conn.SendBatch(ctx, &batch).Close()
 }
 

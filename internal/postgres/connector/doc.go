@@ -11,7 +11,7 @@
 //     for a copy. So a successor publishes again whatever
 //     its predecessor may still have in flight, to the same regions, and the cluster then refuses the predecessor's uploads there.
 //   - Each batch is counted in PostgreSQL, then in the cluster's witness record, and only then sent. A database whose count
-//     is below the witness has lost something that tablets may have seen.
+//     is below the witness has lost something that tablets may have seen, or on whose word the slot has moved.
 //
 // The connector keeps nothing on its own disk. journal/postgres-rows.md and journal/postgres-schema.md have the options that were weighed.
 package connector

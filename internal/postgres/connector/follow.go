@@ -54,6 +54,9 @@ func (s *session) follow(ctx context.Context, work func(*follower, context.Conte
 	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", current_database()").Scan(&options.Slot, &database); err != nil {
 		return err
 	}
+	if err := s.offerSlotToStandbys(ctx, options.Slot); err != nil {
+		return fmt.Errorf("make the replication slot a failover slot: %w", err)
+	}
 	config, err := s.databaseConfig(source.Settings, ownSettings, s.amended) // the database's timeouts would end it amid every large transaction
 	if err != nil {
 		return err
@@ -265,12 +268,12 @@ FROM pg_current_snapshot() snapshot, LATERAL (SELECT pg_snapshot_xmax(snapshot):
 // It calls before with each page of related rows.
 func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes, before func([]source.Ref) error) error {
 	if len(changes.Transactions) == 0 {
-		return nil
+		return f.vouch(ctx)
 	}
 	if err := f.await(ctx, "waiting for a commit to become visible, as it does for a synchronous standby", visible, changes.Transactions); err != nil {
 		return err
 	}
-	f.uncommitted = true
+	f.uncounted = true
 	var rows, verdicts []source.Ref
 	var whole []string
 	for i, watch := range f.plan.Watches {
@@ -312,11 +315,5 @@ func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes, 
 	if err := f.publish(ctx, verdicts); err != nil {
 		return err
 	}
-	if err := f.flush(ctx); err != nil || !f.uncommitted {
-		return err
-	}
-	// There was nothing to send, perhaps because of an asynchronous commit. A crash must not undo that once the slot has moved on.
-	f.uncommitted = false
-	_, err := f.conn.Exec(ctx, markStream)
-	return err
+	return f.vouch(ctx)
 }

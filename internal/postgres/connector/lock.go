@@ -129,9 +129,3 @@ func (s *session) keepingLock(ctx context.Context, work func(context.Context) er
 		}
 	}
 }
-
-// freeSlot ends the stream of a connector that has lost the lock and not noticed.
-func (s *session) freeSlot(ctx context.Context) error {
-	const free = "SELECT count(pg_terminate_backend(active_pid, 1000)) = 0 FROM pg_replication_slots WHERE slot_name = " + slotName
-	return s.await(ctx, "waiting for the last reader of the replication slot to leave", free)
-}

@@ -90,7 +90,7 @@ func (o *outlet) close() {
 	_, _ = o.rows.Close(), o.witness.Close() // what they had in flight is published again
 }
 
-// ship starts to send the batch with this number. At most maxFlights may be under way.
+// ship starts to send the batch with this number, which is 0 if it has not been counted. At most maxFlights may be under way.
 func (o *outlet) ship(number int64, edits []edit) *shipment {
 	s, before := newShipment(), o.last
 	o.last = s
@@ -115,7 +115,7 @@ func (o *outlet) send(s, before *shipment, number int64, news []*pb.Edit, edits 
 			rows = append(rows, e)
 		}
 	}
-	if len(edits) > 0 {
+	if number > 0 {
 		if err := o.announce(number, news); err != nil {
 			return err
 		}

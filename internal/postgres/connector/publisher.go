@@ -27,8 +27,8 @@ type publisher struct {
 	badRows int
 	puts    int64
 	shipped int // batches that had edits
-	// uncommitted is set if rows have been read since the last commit.
-	uncommitted bool
+	// uncounted is set if rows have been read, or something has been stored as owed, since the last batch was counted.
+	uncounted bool
 }
 
 // flight is a batch that has been shipped, and has not been settled in PostgreSQL.
@@ -68,7 +68,7 @@ func (s *session) publishMoved(ctx context.Context, refs []source.Ref) error {
 		return repeated
 	})
 	var moved []source.Ref
-	s.uncommitted = true
+	s.uncounted = true
 	err := s.read(ctx, refs, source.Places, func(rows []source.Row) error {
 		bad, err := s.badAmong(ctx, refs)
 		if err != nil {
@@ -170,7 +170,7 @@ func (s *session) ship(ctx context.Context, rows []source.Row) error {
 		}
 	}
 	var number int64
-	s.uncommitted = len(edits) == 0
+	s.uncounted = len(edits) == 0
 	if len(edits) > 0 {
 		s.shipped++
 		var batch pgx.Batch
@@ -180,12 +180,32 @@ func (s *session) ship(ctx context.Context, rows []source.Row) error {
 		}
 		added.queue(&batch, insertPlacements)
 		restamped.queue(&batch, restampPlacements)
-		batch.Queue("UPDATE grouplog.progress SET batches = batches + 1 RETURNING batches").QueryRow(func(row pgx.Row) error { return row.Scan(&number) })
+		batch.Queue(countBatch).QueryRow(func(row pgx.Row) error { return row.Scan(&number) })
 		if err := s.conn.SendBatch(ctx, &batch).Close(); err != nil {
 			return err
 		}
 	}
 	f.shipment, s.flights = s.outlet.ship(number, edits), append(s.flights, f)
+	return nil
+}
+
+const countBatch = "UPDATE grouplog.progress SET batches = batches + 1 RETURNING batches"
+
+// vouch flushes, and must precede moving the slot. If that sends nothing, it may be on the word of a commit that a crash or a failover can undo:
+// an asynchronous one that it has read, or its own note of what is owed. So it counts an empty batch, whose loss the witnesses would tell of.
+func (s *session) vouch(ctx context.Context) error {
+	err := s.flush(ctx)
+	for err == nil && s.uncounted && s.full() {
+		err = s.settle(ctx)
+	}
+	if err != nil || !s.uncounted {
+		return err
+	}
+	var number int64
+	if err := s.conn.QueryRow(ctx, countBatch).Scan(&number); err != nil {
+		return err
+	}
+	s.uncounted, s.flights = false, append(s.flights, &flight{shipment: s.outlet.ship(number, nil)})
 	return nil
 }
 

@@ -41,7 +41,11 @@ INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 			}
 		}
 	})
-	return append(r.faults(), slices.Repeat([]fault{{"change the configuration, and back", r.reconfigure}}, 2)...)
+	more := []fault{{"change the configuration, and back", r.reconfigure}}
+	if r.hasFailoverSlots() {
+		more = append(more, fault{"fail over to a standby that has the slot", r.failOver})
+	}
+	return append(r.faults(), slices.Repeat(more, 2)...)
 }
 
 // reconfigure gives the steps another field and every section another number. It then takes that back, with an init that may be interrupted.
@@ -59,5 +63,16 @@ columns = ["status"]
 	defer interrupt()
 	if _, err := r.connector().Init(ctx, r.cluster.Admin()); err != nil {
 		r.init()
+	}
+}
+
+// failOver goes to a standby that may be behind. The connectors must go on only if that has lost nothing that counts.
+func (r *race) failOver() {
+	standby := r.standby()
+	r.awaitSlot(standby)
+	r.pause()
+	r.db.FailOver(standby.db)
+	if _, err := r.connector().Check(r.t.Context(), 0); stops(err) {
+		r.resyncAfterStop()
 	}
 }

@@ -331,20 +331,3 @@ func (s *session) preparePublication(ctx context.Context, resync bool) error {
 	}
 	return s.setPublication(ctx, s.plan.Tables())
 }
-
-func (s *session) dropSlot(ctx context.Context) error {
-	if err := s.freeSlot(ctx); err != nil {
-		return err
-	}
-	_, err := s.conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = "+slotName)
-	return err
-}
-
-func (s *session) replaceSlot(ctx context.Context) error {
-	if err := s.dropSlot(ctx); err != nil {
-		return err
-	}
-	s.log.Info("making the replication slot, which waits for the server's open transactions to end")
-	_, err := s.conn.Exec(ctx, "SELECT pg_create_logical_replication_slot("+slotName+"::name, 'pgoutput')")
-	return err
-}

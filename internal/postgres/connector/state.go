@@ -15,9 +15,6 @@ import (
 // format is the version of the schema grouplog.
 const format = 3
 
-// slotName is SQL for the slot's name. Slots belong to the whole server, and each database may have a connector.
-const slotName = "(SELECT 'grouplog_' || oid FROM pg_database WHERE datname = current_database())"
-
 // state is the row of grouplog.connector, where schema.sql explains it.
 type state struct {
 	Format      int                       `json:"format"`
