@@ -23,8 +23,7 @@ func (s *site) passGates(bulk string, record string) {
 	s.sql(bulk)
 	s.awaitSQL("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'at gate 1'")
 	s.sql("INSERT INTO t VALUES (1, 1)")
-	s.awaitSQL("SELECT sent_lsn >= '" + s.texts("SELECT pg_current_wal_flush_lsn()")[0] + "' AND reply_time > '" +
-		s.texts("SELECT now() + '1s'")[0] + "' FROM pg_stat_replication") // it has had time to read that
+	s.awaitStream()
 	gates("SELECT pg_advisory_unlock(1)")
 	s.eventually("the dispatch", func() bool { return slices.Contains(s.records(), `r/t/1  {"v":1}`) })
 	if lag := r.metric("lag_seconds"); lag == "0" {
@@ -52,4 +51,29 @@ table = "depot"
 region = "region"
 related = [{ table = "long", type = "long", on = { depot = "id" }, where = "gate(id)", columns = ["depot"] }]`).init()
 	s.passGates("UPDATE depot SET region = 'new'", `new/long/%d  {"depot":1}`)
+}
+
+func TestAPageThatWasReadAheadUndoesNoLaterChange(t *testing.T) {
+	const schema = `CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 30000), 1;
+CREATE FUNCTION told(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+  IF id = 20000 THEN PERFORM set_config('application_name', 'has read 20000', false); END IF;
+  RETURN gate(id);
+END$$`
+	s := newSite(t, gates+schema, plain("v")+"where = 'told(id)'")
+	gate := s.open("SELECT pg_advisory_lock(1); COMMIT")
+	copied := make(chan error)
+	go func() { copied <- s.tryInit() }()
+	s.awaitSQL("SELECT count(*) = 2 FROM pg_stat_activity WHERE application_name IN ('at gate 1', 'has read 20000')")
+	s.sql("UPDATE t SET v = 2 WHERE id = 20000")
+	s.awaitStream()
+	gate("SELECT pg_advisory_unlock(1)")
+	must(t, <-copied)
+	s.run()
+	s.want(`r/t/10000  {"v":1}`, `r/t/20000  {"v":2}`, `r/t/30000  {"v":1}`)
+}
+
+// awaitStream returns once the stream has been sent all that is committed, and has had time to read that.
+func (s *site) awaitStream() {
+	s.awaitSQL("SELECT sent_lsn >= '" + s.texts("SELECT pg_current_wal_flush_lsn()")[0] + "' AND reply_time > '" +
+		s.texts("SELECT now() + '1s'")[0] + "' FROM pg_stat_replication")
 }

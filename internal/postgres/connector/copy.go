@@ -125,7 +125,7 @@ func (f *follower) copyAll(ctx context.Context) error {
 	if err := f.planCopies(ctx); err != nil {
 		return err
 	}
-	return f.copyOutdated(ctx, func() bool { return false })
+	return f.withReaders(ctx, func() error { return f.copyOutdated(ctx, func() bool { return false }) })
 }
 
 // copyOutdated ends once no copy is due, and nothing else is busy. It waits for locks and writers, and fails for any other trouble.
@@ -140,6 +140,9 @@ func (f *follower) copyOutdated(ctx context.Context, busy func() bool) error {
 			}
 			name := f.nextCopy()
 			if name == "" {
+				if err := f.shipAhead(ctx, 0); err != nil {
+					return false, err
+				}
 				err := f.catchUp(ctx)
 				return len(f.outdated())+len(f.stalls) == 0 && !busy(), err
 			}
@@ -166,6 +169,9 @@ func (f *follower) catchUp(ctx context.Context) error {
 func (f *follower) copyStep(ctx context.Context, name string) (err error) {
 	t, c := f.plan.Type(name), f.copies[name]
 	if c == nil {
+		if err := f.shipAhead(ctx, 0); err != nil { // they may be from a copy of this type that was given up, and must be swept
+			return err
+		}
 		f.log.Info("copying", "type", name)
 		c = &copying{sweeping: t == nil}
 		f.copies[name] = c
@@ -192,7 +198,7 @@ func (f *follower) copyStep(ctx context.Context, name string) (err error) {
 	}
 	if !done {
 		progress := fmt.Sprintf(progressFormat, f.fingerprint(name), c.block, c.sweeping, c.swept)
-		f.afterFlights(func() {
+		f.afterPages(func() {
 			if f.copies[name] == c {
 				f.state.Copied[name], f.progressed = progress, true
 			}
@@ -219,7 +225,7 @@ func (f *follower) saveProgress(ctx context.Context) error {
 }
 
 func (f *follower) copySome(ctx context.Context, t *source.Type, c *copying) (done bool, err error) {
-	publish := f.publish
+	publish := f.publishAhead
 	if t.Name == request.VerdictType {
 		publish = f.publishAfterStream
 	}
@@ -229,6 +235,9 @@ func (f *follower) copySome(ctx context.Context, t *source.Type, c *copying) (do
 	}
 	if c.block > 0 {
 		return false, f.flush(ctx)
+	}
+	if err := f.shipAhead(ctx, 0); err != nil {
+		return false, err
 	}
 	c.sweeping = true
 	return c.first, f.drain(ctx)

@@ -24,6 +24,7 @@ type publisher struct {
 	flights []*flight           // oldest first
 	copies  map[string]*copying // by type
 	stalls  map[string]stall
+	ahead   readAhead
 	badRows int
 	puts    int64
 	shipped int // batches that had edits

@@ -75,6 +75,7 @@ func (s *session) lastingTrouble() error {
 
 // read is Plan.Read that defers the rows which cannot be read now.
 func (s *session) read(ctx context.Context, refs []source.Ref, detail source.Detail, visit func([]source.Row) error) error {
+	s.ahead.noteRead(refs)
 	for {
 		var readable, owed []source.Ref
 		unread := s.unreadTypes()
