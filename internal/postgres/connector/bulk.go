@@ -1,7 +1,9 @@
 package connector
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/postgres/source"
@@ -26,10 +28,27 @@ type bulkLane struct {
 	size         int               // of those
 	sent, window int               // the pages that are under way, and that may be
 	shipped      int               // publisher.shipped when the last page had ended
+	latest, goal stream.LSN        // where the last part has committed, and had when the catalog was found changed
 }
 
 func (l *bulkLane) add(part *stream.Changes) {
-	l.parts, l.size = append(l.parts, part), l.size+part.Size
+	l.parts, l.size, l.latest = append(l.parts, part), l.size+part.Size, max(l.latest, part.First)
+}
+
+// checkPlanAfterBulk is checkPlan that first lets the slot pass the bulk in hand. The next session would start that again,
+// and so never end it while a table is reloaded every few seconds. Reads check the plan's names themselves.
+func (f *follower) checkPlanAfterBulk(ctx context.Context) error {
+	outdated := f.checkPlan(ctx)
+	if !errors.Is(outdated, source.ErrOutdated) {
+		return outdated
+	}
+	f.bulk.goal = cmp.Or(f.bulk.goal, f.bulk.latest)
+	var passed bool
+	const query = "SELECT confirmed_flush_lsn > $1::text::pg_lsn FROM pg_replication_slots WHERE slot_name = " + slotName
+	if err := f.conn.QueryRow(ctx, query, f.bulk.goal.String()).Scan(&passed); err != nil || !passed {
+		return err
+	}
+	return outdated
 }
 
 // publishPart publishes the first part of the large transactions, if there is one.

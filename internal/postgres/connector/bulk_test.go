@@ -77,3 +77,23 @@ func (s *site) awaitStream() {
 	s.awaitSQL("SELECT sent_lsn >= '" + s.texts("SELECT pg_current_wal_flush_lsn()")[0] + "' AND reply_time > '" +
 		s.texts("SELECT now() + '1s'")[0] + "' FROM pg_stat_replication")
 }
+
+func TestAMigrationDoesNotMakeALargeTransactionStartAgain(t *testing.T) {
+	const schema = `CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE long (LIKE t INCLUDING ALL); CREATE SEQUENCE reads;
+CREATE FUNCTION counted(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+  IF id = 2 THEN PERFORM nextval('re' || 'ads'); END IF;
+  RETURN gate(id);
+END$$`
+	s := newSite(t, gates+schema, plain("v")+strings.ReplaceAll(plain("v"), "'t'", "'long'")+"where = 'counted(id)'").init()
+	s.run()
+	s.caughtUp()
+	gate := s.open("SELECT pg_advisory_lock(1); COMMIT")
+	s.sql("INSERT INTO long SELECT generate_series(1, 60000)")
+	s.awaitSQL("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'at gate 1'")
+	s.sql("TRUNCATE t; INSERT INTO t VALUES (1, 2)")
+	s.awaitStream()
+	gate("SELECT pg_advisory_unlock(1)")
+	s.caughtUp()
+	s.wantTexts("SELECT last_value FROM reads", "1")
+	s.wantSoon(s.texts(`SELECT format('r/long/%s  {"v":null}', n) FROM generate_series(10000, 60000, 10000) n UNION SELECT 'r/t/1  {"v":2}'`)...)
+}

@@ -27,7 +27,7 @@ func (s *session) checkPlan(ctx context.Context) error {
 
 // lookAtSchema reads the catalog, since the stream does not tell of changes to it.
 func (f *follower) lookAtSchema(ctx context.Context) error {
-	if err := f.checkPlan(ctx); err != nil || time.Since(f.mended) < troublePeriod {
+	if err := f.checkPlanAfterBulk(ctx); err != nil || time.Since(f.mended) < troublePeriod {
 		return err
 	}
 	f.mended = time.Now()

@@ -132,7 +132,7 @@ func (f *follower) lookAtWaits(ctx context.Context) error {
 		}
 	}
 	if len(freed) > 0 && f.mayDefer { // the lock was likely a migration's, so its rows had better wait for the next plan
-		if err := f.checkPlan(ctx); err != nil {
+		if err := f.checkPlanAfterBulk(ctx); err != nil {
 			return err
 		}
 	}
