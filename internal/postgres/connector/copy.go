@@ -140,11 +140,10 @@ func (f *follower) copyOutdated(ctx context.Context, busy func() bool) error {
 			}
 			name := f.nextCopy()
 			if name == "" {
-				if err := f.shipAhead(ctx, 0); err != nil {
-					return false, err
+				if err := f.shipAhead(ctx, 0); err != nil || len(f.outdated())+len(f.stalls) == 0 && !busy() {
+					return true, err
 				}
-				err := f.catchUp(ctx)
-				return len(f.outdated())+len(f.stalls) == 0 && !busy(), err
+				return false, f.catchUp(ctx)
 			}
 			if err := f.copyStep(ctx, name); err != nil {
 				return false, err

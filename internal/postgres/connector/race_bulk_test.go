@@ -23,6 +23,7 @@ var bulkChanges = []string{
 }
 
 // besideBulk has the usual faults meet large transactions, which also change the rows that the small ones do.
+// At most two wait to be published, so that a slow machine does not fall behind for good.
 func (r *race) besideBulk() []fault {
 	r.sql(`INSERT INTO work_order (id, district, crew) SELECT n, 'east', 'a' FROM generate_series(100000, 106000) n;
 INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
@@ -30,15 +31,25 @@ INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 	r.t.Cleanup(worker.Wait)
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	worker.Go(func() {
+		passed := [2]string{"0/0", "0/0"} // where the last two have ended
 		for ctx := r.t.Context(); loops.Sleep(ctx, time.Duration(random.IntN(3000))*time.Millisecond); {
 			script := bulkChanges[random.IntN(len(bulkChanges))] + ";" + dispatches[random.IntN(len(dispatches))]
 			fill := strings.NewReplacer("$order", fmt.Sprint(1+random.IntN(raceOrders)), "$step", fmt.Sprint(random.IntN(100)), "$n", fmt.Sprint(random.IntN(100)))
-			if conn, err := r.db.Connect(ctx); err == nil {
-				r.working.RLock()
-				_, _ = conn.Exec(context.WithoutCancel(ctx), fill.Replace(script)) // the rows are the truth
-				r.working.RUnlock()
-				disconnect(conn)
+			conn, err := r.db.Connect(ctx)
+			if err != nil {
+				continue
 			}
+			// A restore takes the WAL back. The rows are the truth, whatever fails.
+			const due = "SELECT pg_current_wal_lsn() < $1::text::pg_lsn OR confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots WHERE slot_type = 'logical'"
+			var room bool
+			if conn.QueryRow(ctx, due, passed[0]).Scan(&room) == nil && room {
+				r.working.RLock()
+				_, _ = conn.Exec(context.WithoutCancel(ctx), fill.Replace(script))
+				r.working.RUnlock()
+				passed[0] = passed[1]
+				_ = conn.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&passed[1])
+			}
+			disconnect(conn)
 		}
 	})
 	more := []fault{{"change the configuration, and back", r.reconfigure}}
