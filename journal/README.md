@@ -133,6 +133,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Renamed users](renamed-users.md) | How do revocations and unsent edits follow a user whose name changes? |
 | [Rows from PostgreSQL](postgres-rows.md) | What is the replication stream for, how is an old connector shut out, and how is a restore noticed? |
 | [Rows through a migration](postgres-schema.md) | What does the connector do with a type that it cannot read, and how does it notice that records have changed? |
+| [Bulk beside dispatches](postgres-bulk.md) | How does a dispatch overtake a large transaction, what bounds a first copy, and what does a changed configuration or a failover cost? |
 | [Requests to PostgreSQL](postgres-requests.md) | How does an edit become a request, and how does a tablet know that a row includes it? |
 | [One outcome for each request](postgres-outcomes.md) | What does the connector do with requests that PostgreSQL has forgotten? |
 | [Requests side by side](postgres-parallel.md) | How do concurrent requests get an order that can be recorded, and which goes next? |
