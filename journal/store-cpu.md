@@ -41,6 +41,21 @@ In a profile of `BenchmarkHotFeed`, finding records fell from 6.9 to 3.1 s, and 
 
 The guess was that a sixth of the objects would take a sixth of the collector's time. But it follows as many pointers as before, and saves only the marking. Fewer pointers would need groups that name their parts by number.
 
+### The queue for a core
+
+A trace of a saturated node at full size had 250 goroutines ready, and a proposal took 276 ms. The runtime runs a goroutine next if a timer or a channel has woken it, and last if the network has.
+
+| Goroutine, and what woke it | Mean wait for a core, ms |
+|---|--:|
+| A peer's reader, by the network | 43 |
+| The log's writer, after an fsync that lost its core, as one in four did | 23 |
+| The log's writer, by its timer | 4 |
+| A peer's drainer, by a channel; a sender now writes for itself | 3 |
+
+A forwarded write wakes four readers in a row, and a barrier two. So while a node's queue is long, its readers look at their sockets every 2 ms, on a timer, and never wait for the network.
+In `BenchmarkCallInACrowd` a call took 99, 71 and 58 ms without that, and 3.5, 4.7 and 3.4 with it. With nine peers it costs 4,500 reads a second, an estimated 2% of one core, and nothing on a node that keeps up.
+It frees no CPU. It shortens the time for which a request holds its slot, and keeps heartbeats and votes on time.
+
 ## The day
 
 Five nodes at scale 0.005, with 83 writes a second, in three slices of 10 s. CPU-ms a write:

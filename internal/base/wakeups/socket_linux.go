@@ -4,7 +4,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +19,7 @@ type Socket struct {
 	conn    net.Conn
 	raw     syscall.RawConn // nil if it has no descriptor
 	in, out transfer
+	poll    atomic.Int64 // a time.Duration
 }
 
 // transfer is one direction's call. It is kept, so that no call allocates.
@@ -40,7 +43,7 @@ func NewSocket(conn net.Conn) *Socket {
 	}
 	s.in.try = func(fd uintptr) bool {
 		s.in.call(unix.SYS_READ, fd)
-		return s.in.errno != unix.EAGAIN // a call that does not wait is not interrupted
+		return s.in.errno != unix.EAGAIN || s.poll.Load() > 0 // a call that does not wait is not interrupted
 	}
 	s.out.try = func(fd uintptr) bool {
 		s.out.call(unix.SYS_WRITE, fd)
@@ -49,12 +52,20 @@ func NewSocket(conn net.Conn) *Socket {
 	return s
 }
 
+// Poll has Read look for bytes at this interval, or with zero wait for them again. The runtime puts a goroutine whose bytes have come
+// behind all that are ready, and one whose timer has run out before them.
+func (s *Socket) Poll(interval time.Duration) { s.poll.Store(int64(interval)) }
+
 func (s *Socket) Read(p []byte) (int, error) {
 	if s.raw == nil || len(p) == 0 {
 		return s.conn.Read(p)
 	}
 	s.in.buffer = p
 	err := s.raw.Read(s.in.try)
+	for err == nil && s.in.errno == unix.EAGAIN {
+		time.Sleep(time.Duration(s.poll.Load()))
+		err = s.raw.Read(s.in.try)
+	}
 	s.in.buffer = nil
 	switch {
 	case err != nil:

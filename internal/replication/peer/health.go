@@ -147,6 +147,7 @@ func (s *session) keepalive(late bool) {
 
 func (t *Transport) runPulses() {
 	last, lateAt := clock.Now(), time.Time{}
+	var queue runQueue
 	for ticker := loops.NewTicker(pulse); ticker.Wait(t.ctx, nil); {
 		now := clock.Now()
 		late := now.Sub(last) >= starvedGap
@@ -155,7 +156,10 @@ func (t *Transport) runPulses() {
 		}
 		last = now
 		t.starved.Store(now.Sub(lateAt) < starvedMemory)
-		for _, s := range t.sessions() {
+		sessions := t.sessions()
+		poll := queue.pollInterval(now, len(sessions))
+		for _, s := range sessions {
+			s.sock.direct.Poll(poll)
 			wasSlow := s.slow.Load()
 			if err := s.judge(); err != nil {
 				s.close(err)

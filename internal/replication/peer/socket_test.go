@@ -2,8 +2,11 @@ package peer_test
 
 import (
 	"context"
+	"crypto/sha512"
 	"encoding/binary"
 	"io"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,4 +73,36 @@ func TestAStreamsLastBytesComeWithItsEnd(t *testing.T) {
 			}
 		}
 	})
+}
+
+// crowd keeps hundreds of goroutines ready, as a saturated server does. It counts their turns.
+func crowd(t testing.TB) *atomic.Int64 {
+	var turns atomic.Int64
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for range 60 * runtime.GOMAXPROCS(0) {
+		running.Go(func() {
+			for work := make([]byte, 256<<10); t.Context().Err() == nil; runtime.Gosched() {
+				sha512.Sum512(work)
+				turns.Add(1)
+			}
+		})
+	}
+	return &turns
+}
+
+func BenchmarkCallInACrowd(b *testing.B) {
+	from, req := pairOnTCP(b)[0], make([]byte, 4<<10)
+	if _, err := from.Call(b.Context(), 2, "echo", req); err != nil {
+		b.Fatal(err)
+	}
+	turns := crowd(b)
+	time.Sleep(time.Second)
+	before := turns.Load()
+	for b.Loop() {
+		if _, err := from.Call(b.Context(), 2, "echo", req); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(turns.Load()-before)/float64(b.N), "turns/op")
 }
