@@ -68,15 +68,33 @@ All but one of the others were then shrunk and read. Each fix has a story.
 | 50007030 | A pending move's record lacked a field that was in doubt | It has the value that was last shown |
 | 52005485 | A row that its record had left showed again, with no edit on it | It stays hidden |
 | 52007521, 50000969 | The tablet's own changes of place, there and back, passed for a new record | A group that a record only passes through notes nothing |
+| 50003683 | A clone parked a call "for the office", and then dropped its hand-in, since the other copy had used the upload's number. That copy had seen the call fail, and listed nothing | A call that is parked as `outcome_unknown` is handed in all the same |
+| 52006341 | An add was missing beneath a put, while it went back to learn of its record's delete. The put found its row only after the add had looked for one | Edits without a row look again once the others are reunited |
+| 52007349 | A saved put lacked the sum of an absent user's lost add, once that was withdrawn. So it did a patch's field. A put keeps no such values, since they may be other people's | `Withdraw` refuses the earlier call until the put has been withdrawn |
 | 50006393, 52001913, 50004505, 52003719 | The model took a patch for its call's put, or wanted a lost value offered again | The model |
 
 | Still open | Seeds |
 |---|---|
 | A needless conflict, parking or problem | 46000929 46001405 50003031 50006015 50006961 52003405 52003496 52004068 |
-| After a restore, a frozen put does not show the sum of a withdrawn add | 52007349 |
-| An add lies on no row, beneath a put that has one, after others have moved their record twice and deleted it. Only the tests' invariant notices | 52006341 |
-| A call fails with another code, or the office lacks a call that a clone has parked after the other copy saw it fail | 50001900 50003683 |
+| A clone's call fails as `moved`, where the model has `deleted` | 50001900 |
 | The model seems wrong: it counts a namesake's sum, or takes the tablet's own create for a download | 52006842 52001568 52006921 |
 | Too many worlds for the model | 52006845 |
 
 After those fixes, 1,000 fresh seeds with every ingredient all passed: 250 each from 540,020,000, 540,022,000, 540,024,000 and 540,026,000. That is too few to show a better rate: at one in 400, such a batch passes once in twelve.
+
+## The older seeds, played again
+
+At e91e710d, 29 of the open seeds from before the forms still failed. **They are not all needless conflicts,** so the issue keeps its rank. Ten were shrunk and read, and none of those was fixed.
+
+| Seed | What happens |
+|---|---|
+| 9206395 | A put fails, with a saved append in its list. A restore then parks the append, and the office deletes the record. The retries of both show the item twice. The put never learned that it carries the append |
+| 9204677 | A retried create shows merged with the old row of its deleted record, which lies outside the needs |
+| 9100169, 9201921 | After a restore, or behind a clone's parked move, an edit reaches another record that has taken its id. Both met `removed`, and so changed nothing |
+| 9112235 | A clone's put counts as saved on the record that has moved in, though the create beneath it is parked |
+| 9016622 | An append behind failed edits applies to a field that others have removed, with no conflict |
+| 9204111 | On a clone, the invariant finds a row that is not drawn as its waiting add leaves it |
+| 9206893 | A sync ends with an old row that shows an edit as `saved` |
+| 8069996, 8032010 | A doomed edit shows on its record's old row, or a waiting one is missing from a namesake. The model may be too narrow |
+
+Not shrunk: 7000548 8013005 8033347 8104580 8111679 9009079. The other 13 are needless conflicts, failures or waits.
