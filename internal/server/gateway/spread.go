@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -32,8 +33,9 @@ const (
 
 	// referralGrace is how long a device that must go has to connect elsewhere, before its reply ends.
 	referralGrace = 3 * time.Second
-	// A stopping node refers one device each handOverPace, but all within longestHandOver.
-	handOverPace, longestHandOver = 400 * time.Microsecond, 10 * time.Second
+	// A stopping node refers movesPerCore devices a second for each core that the others have, if they are like it. That takes
+	// about a twentieth of their time. It goes faster if it would take over longestHandOver.
+	movesPerCore, longestHandOver = 50, 20 * time.Second
 )
 
 var (
@@ -161,7 +163,11 @@ func (g *Gateway) HandOver(ctx context.Context) {
 	}
 	g.takeSurvey(ctx)
 	replies := g.crowd.all()
-	window := min(handOverPace*time.Duration(len(replies)), longestHandOver)
+	rate := movesPerCore * cores.All * placement.Count(g.cluster.View().Nodes, g.hasRoom)
+	var window time.Duration
+	if rate > 0 {
+		window = min(time.Second*time.Duration(len(replies))/time.Duration(rate), longestHandOver)
+	}
 	for i, l := range replies {
 		time.AfterFunc(window*time.Duration(i)/time.Duration(len(replies)), func() { l.sendAway(l.referralOnStop(), errStopping) })
 	}
