@@ -77,15 +77,23 @@ func TestAReaderThatStallsHoldsUpNobodyAndMissesNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	n := startNode(t)
-	stalled := must(n.follow(n.dial(0), auth.Claims{Device: "stalled"}, rareHeartbeats, poles...))
-	quick := must(n.follow(n.dial(0), auth.Claims{Device: "quick"}, rareHeartbeats, poles...))
-	var position uint64
-	for range 300 { // more than sockets buffer
-		position = n.write(poles[0], "a", random(40_000))
-		n.allReach([]*reader{quick}, position)
+	var tables []*pb.TableRequest // so many that no region's changes have to gather
+	for i := range 99 {
+		tables = append(tables, &pb.TableRequest{Region: fmt.Sprint("r", i), Type: "pole"})
+	}
+	tables = append(tables, poles[0])
+	stalled := must(n.follow(n.dial(0), auth.Claims{Device: "stalled"}, rareHeartbeats, tables...))
+	quick := must(n.follow(n.dial(0), auth.Claims{Device: "quick"}, rareHeartbeats, tables...))
+	positions := make([]uint64, len(tables))
+	for i := range 300 { // more than sockets buffer
+		table := i % len(tables)
+		positions[table] = n.write(tables[table], "a", random(40_000))
+		_ = must(0, quick.reach(table, positions[table]))
+	}
+	for table, position := range positions {
+		_ = must(0, stalled.reach(table, position))
 	}
 	both := []*reader{stalled, quick}
-	n.allReach(both, position)
 	if n.metric(0, ownRounds) == 0 {
 		t.Error("the node kept every update for the stalled reader")
 	}
