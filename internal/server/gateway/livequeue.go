@@ -71,7 +71,7 @@ func (l *liveReply) beat() {
 	l.mu.Lock()
 	l.queue.due, l.queue.putsOff = true, true
 	l.mu.Unlock()
-	l.crowd.senders.wake(l)
+	l.crowd.senders.wakeFirst(l)
 }
 
 // nextHeartbeat returns the time until then, which is the period rounded up to the grid.

@@ -25,6 +25,7 @@ type senders struct {
 
 	mu    sync.Mutex
 	queue []*liveReply
+	beats []*liveReply // go first. A late update is only late, but a device leaves a node whose heartbeat is
 }
 
 // wake has the replies send what they have.
@@ -42,19 +43,29 @@ func (s *senders) wake(replies ...*liveReply) {
 	loops.Signal(s.work)
 }
 
+// wakeFirst is wake for a reply whose heartbeat is due. If it is in the queue too, its turn there finds nothing to send.
+func (s *senders) wakeFirst(l *liveReply) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.beats = append(s.beats, l)
+	loops.Signal(s.work)
+}
+
 func (s *senders) take(into []*liveReply) []*liveReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := copy(into, s.queue)
-	for _, l := range into[:n] {
+	beats := copy(into, s.beats)
+	others := copy(into[beats:], s.queue)
+	for _, l := range s.queue[:others] {
 		l.woken = false
 	}
-	clear(s.queue[:n])
-	s.queue = s.queue[n:]
-	if len(s.queue) > 0 {
+	clear(s.beats[:beats])
+	clear(s.queue[:others])
+	s.beats, s.queue = s.beats[beats:], s.queue[others:]
+	if len(s.beats)+len(s.queue) > 0 {
 		loops.Signal(s.work)
 	}
-	return into[:n]
+	return into[:beats+others]
 }
 
 func (s *senders) run(ctx context.Context) {
