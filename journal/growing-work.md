@@ -33,3 +33,17 @@ The danger is a filter that lacks one key, which would double a record. `filters
 The hash of the bits had a seed for each process, and is now fixed. The slots that name deleted keys keep the secret one: there two keys with one hash would give a wrong answer, and not only a lookup.
 
 A start used to clear a filter of its deleted keys. Without that, sizing the next filter by the last one's count would have doubled it for ever, so it is now sized by the database's own count.
+
+## Result
+
+Five nodes with 83 writes a second. The three clusters ran at once on three cores of a machine with a load average over 100, where a write cost twice its usual CPU. This is one run, and the new build has [the other changes](store-cpu.md) too.
+
+| | Before, scale 0.05 | After, scale 0.05 | After, scale 0.005 |
+|---|---|---|---|
+| CPU-ms a write, in two slices of 8 s | 7.41, 7.11 | 5.77, 5.50 | 5.63, 5.04 |
+| Idle, cores | 0.156 | 0.073 | 0.088 |
+| CPU-ms a write, in the 8 s after four nodes restarted | 9.23 | 9.23 | 5.79 |
+
+**At ten times the data a write costs at most a tenth more, and idling no more. Full scale was not measured.** An earlier pair of the old build, run in turn, gave 6.67 and 6.69, so the mark was probably met at these sizes before, and only the idle cost and the counts show these changes.
+
+**The seconds after a start still grow with the data,** and did not get cheaper there. The guess was that the filters were most of that. The likely rest is the scrub, tables that are loaded again and the Raft log's replay, which were not separated.

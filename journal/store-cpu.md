@@ -70,6 +70,20 @@ The first was kept, and took an idle cluster from 0.100 to 0.077 cores. [It had 
 Its price is that the monitor thread, which preempts, may sleep until the next timer or ordinary system call. That is at most a tenth of a second.
 An idle node also no longer searches each shard for rows of attachments and reviews every second, which was a twelfth of its CPU, and the database has lost its 100 ms timer.
 
+### The sum
+
+The build before this work and the same with it, but for the readers' polling, ran `shift-change` with its four kills at the same moment.
+
+| | Before | After |
+|---|---|---|
+| Scale 0.005 in 30 s: CPU-ms a reconnect, most of it the nodes' starts and idling | 26.4, 27.1, 27.6 | 22.4, 22.7, 24.5 |
+| The wait on servers in the worst five seconds, s | 0.30, 0.31, 0.35 | 0.23, 0.30, 0.31 |
+| The largest server's memory, MB | 196, 197, 201 | 221, 215, 215 |
+| Scale 0.05 in 90 s, once: CPU-ms a reconnect | 16.3 | 14.1 |
+| The wait there, s. The simulators themselves ran 26 and 29 s late, so it says nothing | 21 | 25 |
+
+A day's write is [about a fifth cheaper](growing-work.md#result) at scale 0.05. PostgreSQL was not run beside these.
+
 ### What stands in the way
 
 Each beat wakes all five nodes, since each holds every shard. A node then switches context 26 times: nine for the network and timers, eight for the runtime's monitor thread, six for naps and three for the fsync.
@@ -84,3 +98,10 @@ Switching, the monitor thread, naps and the fsync are 37% of a write, Raft and i
 | An fsync that skips the scheduler | Up to 12% | A hung disk would hold a core, and stop the collector for all the others |
 
 So the day's mark needs gathered leaders, and the main job comes first.
+
+A reconnect's profile is flat. After these changes, the largest items of the store are building snapshots for tablets (4%), reading chunks (2.5%) and applying (2.5%). No allocation in these packages costs over 0.2% of a saturated server.
+
+## Imprints: not built
+
+An imprint takes 18 bytes for each field: its name's hash, its value's, and two bytes that are nearly always the same. Naming the columns once for each table would leave about 260 MB for a million rows of 32 columns, since the values' hashes do not compress.
+To reach 150 MB, an imprint would have to be left out while it equals the record's own fingerprints, and be written when another writer first changes the record. That puts a lookup into every edit of an imported table.
