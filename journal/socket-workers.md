@@ -50,5 +50,14 @@ On separate machines, a node of `storm-day` held 32,600 until overload dropped t
 
 ## Restarts and a flapping site
 
-`rolling-restart` and `flapping-site` have not been judged. Both were started together at scale 0.04, with every connection in a worker, on four cores that other work saturated. The first was stopped when not all of its tablets had connected after two minutes.
+`rolling-restart` and `flapping-site` have not been judged at a size that matters. Both were first started together at scale 0.04, with every connection in a worker, on four cores that other work saturated. The first was stopped when not all of its tablets had connected after two minutes.
 The second **failed**: it broke no promise, but 509 reconnects timed out, and changes waited 430 s. The simulator itself was 64 s late, so that does not tell what the servers would do on cores of their own.
+
+They were then played one after the other, once each, on 8d8b33fd with `--scale 0.004 --window 120s --servers 10`. That is 600 live tablets, and faults a fifth as long. No promise broke, and no tablet failed.
+
+| p99 wait, s | Worst minute | Worst calm minute | Elections |
+|---|--:|--:|--:|
+| `rolling-restart` | 1.2 | 0.9 | 9 |
+| `flapping-site` | 5.8 | 0.8 | 64 |
+
+A clean restart should cause no election. Those nine fell in one minute, at a load of over 200, and were not traced. A time limit ended that run's command, though it had printed its report.
