@@ -2,7 +2,6 @@ package sockets
 
 import (
 	"errors"
-	"net"
 	"os"
 	"os/exec"
 
@@ -17,19 +16,28 @@ func startWorker(args []string) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	ours, theirs := os.NewFile(uintptr(pair[0]), "worker"), os.NewFile(uintptr(pair[1]), "node")
-	defer func() { _, _ = ours.Close(), theirs.Close() }() // both have been copied
-	link, err := net.FileConn(ours)
-	if err != nil {
-		return nil, err
+	link, theirs := os.NewFile(uintptr(pair[0]), "worker"), os.NewFile(uintptr(pair[1]), "node")
+	defer func() { _ = theirs.Close() }() // it has been copied
+	if err := unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_SNDTIMEO, new(unix.NsecToTimeval(int64(patience)))); err != nil {
+		return nil, errors.Join(err, link.Close())
 	}
 	process := exec.Command("/proc/self/exe", args...)
 	process.Args[0], process.Stdin, process.Stderr = os.Args[0], theirs, os.Stderr
 	if err := process.Start(); err != nil {
 		return nil, errors.Join(err, link.Close())
 	}
-	return newWorker(process, link.(*net.UnixConn)), nil
+	return newWorker(process, link), nil
 }
+
+func writeWithFiles(link *os.File, p []byte, fds []int) error {
+	for { // a socket with a timeout does not restart after a signal
+		if err := unix.Sendmsg(int(link.Fd()), p, unix.UnixRights(fds...), nil, unix.MSG_NOSIGNAL); err != unix.EINTR {
+			return os.NewSyscallError("sendmsg", err)
+		}
+	}
+}
+
+func closeWrite(link *os.File) error { return unix.Shutdown(int(link.Fd()), unix.SHUT_WR) }
 
 // duplicate returns a second descriptor for a socket, or -1.
 func duplicate(fd uintptr) int {

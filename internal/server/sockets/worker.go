@@ -2,7 +2,7 @@ package sockets
 
 import (
 	"errors"
-	"net"
+	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -25,8 +25,10 @@ const (
 // worker is the node's side of one child process.
 type worker struct {
 	process *exec.Cmd
-	link    *net.UnixConn
-	wake    chan struct{}
+	// link blocks, so that one system call writes a whole batch. Its buffer is small, and on a busy node each wait for room in the
+	// runtime's poller would be followed by one in the run queue, which would leave a worker a few megabytes a second.
+	link *os.File
+	wake chan struct{}
 
 	mu       sync.Mutex
 	room     sync.Cond             // in queued
@@ -51,7 +53,7 @@ func closeAll(files []passedFile) {
 	}
 }
 
-func newWorker(process *exec.Cmd, link *net.UnixConn) *worker {
+func newWorker(process *exec.Cmd, link *os.File) *worker {
 	w := &worker{process: process, link: link, wake: make(chan struct{}, 1), conns: map[uint32]*movedConn{}}
 	w.room.L = &w.mu
 	return w
@@ -109,17 +111,20 @@ func (w *worker) stop() {
 func (w *worker) run() error {
 	var sendErr error
 	var sending sync.WaitGroup
+	var overdue *time.Timer
+	kill := func() { _ = w.process.Process.Kill() } // it fails only if the process has ended
 	sending.Go(func() {
 		sendErr = w.send()
-		_ = w.link.SetReadDeadline(clock.Now().Add(patience)) // it is not closed before this returns
+		overdue = time.AfterFunc(patience, kill)
 		if sendErr != nil {
-			_ = w.process.Process.Kill() // it fails only if the process has ended
+			kill()
 		}
 	})
 	w.receive()
 	w.abandon()
-	_ = w.process.Process.Kill() // likewise
+	kill()
 	sending.Wait()
+	overdue.Stop()
 	return errors.Join(sendErr, w.process.Wait(), w.link.Close())
 }
 
@@ -146,20 +151,17 @@ func (w *worker) send() error {
 			next = clock.Now().Add(gatherTime)
 		}
 	}
-	return w.link.CloseWrite()
+	return closeWrite(w.link)
 }
 
 // write sends each batch of files with one of the first bytes, so all arrive before the frames that adopt them are complete.
 func (w *worker) write(frames []byte, files []passedFile) error {
-	if err := w.link.SetWriteDeadline(clock.Now().Add(patience)); err != nil {
-		return err
-	}
 	for batch := range slices.Chunk(files, filesPerMessage) {
 		fds := make([]int, len(batch))
 		for i, f := range batch {
 			fds[i] = f.fd
 		}
-		if _, _, err := w.link.WriteMsgUnix(frames[:1], syscall.UnixRights(fds...), nil); err != nil {
+		if err := writeWithFiles(w.link, frames[:1], fds); err != nil {
 			return err
 		}
 		frames = frames[1:]
