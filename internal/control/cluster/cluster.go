@@ -157,7 +157,7 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	c.tellEnded = Broadcast(c, methodEnded, checksummed, c.hearEnded)
 	handle(c, methodClock, serveClock)
 	handle(c, methodTimeline, func(context.Context, struct{}) (pastRecord, error) { return c.pastNow(), nil })
-	handle(c, methodPull, c.servePull)
+	handle(c, methodPull, c.readReplica)
 	handle(c, methodPropose, c.servePropose)
 	handle(c, methodReport, func(context.Context, struct{}) (report, error) { return c.report(), nil })
 }

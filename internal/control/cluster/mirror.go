@@ -22,12 +22,10 @@ import (
 
 const (
 	pullEvery = 500 * time.Millisecond
-	// pullTimeout is short so that a silent node costs little of the time for which tokens are trusted.
-	pullTimeout = time.Second
-	// ownPullTimeout is for a node's own replica, whose barrier goes around a silent node by itself. Were a slow one
-	// given up, a busy node would never finish any, and would refuse every token.
-	ownPullTimeout = 4 * time.Second
-	retryEvery     = 50 * time.Millisecond
+	// pullTimeout is nearly all the time for which tokens are trusted. Were a slow pull given up sooner, a busy node would never finish
+	// any, and would refuse every token. A barrier goes around a silent node by itself, and a pull from another node is hedged.
+	pullTimeout = 4 * time.Second
+	retryEvery  = 50 * time.Millisecond
 )
 
 // mirror is this node's copy of the meta shard's table. It never goes back. Only follow writes it.
@@ -122,13 +120,15 @@ func (c *Cluster) follow(ctx context.Context) error {
 func (c *Cluster) fetch(ctx context.Context, timeout time.Duration) (u update, err error) {
 	since := c.mirror.table.Index
 	if c.host.Holds(placement.MetaShard) {
-		u, err = c.readReplica(ctx, since, ownPullTimeout)
-	} else if source, ok := c.metaSource(); ok {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		u, err = call[update](ctx, c, source, methodPull, since)
+		u, err = c.readReplica(ctx, since)
 	} else {
-		err = peer.ErrUnreachable
+		u, err = hedged(ctx, timeout, func(ctx context.Context) (update, error) {
+			source, ok := c.metaSource()
+			if !ok {
+				return update{}, peer.ErrUnreachable
+			}
+			return call[update](ctx, c, source, methodPull, since)
+		})
 	}
 	if err == nil && !u.Founded {
 		return u, errors.Join(errors.New("the cluster is being founded"), c.proposeFounding(ctx))
@@ -151,12 +151,8 @@ func (c *Cluster) metaSource() (peer.NodeID, bool) {
 	return candidates[rand.N(len(candidates))], true
 }
 
-func (c *Cluster) servePull(ctx context.Context, since uint64) (update, error) {
-	return c.readReplica(ctx, since, pullTimeout)
-}
-
-func (c *Cluster) readReplica(ctx context.Context, since uint64, timeout time.Duration) (update, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (c *Cluster) readReplica(ctx context.Context, since uint64) (update, error) {
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	if err := c.host.Barrier(ctx, placement.MetaShard); err != nil {
 		return update{}, err

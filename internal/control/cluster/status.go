@@ -116,7 +116,7 @@ func (c *Cluster) confirmedStatus(ctx context.Context, _ struct{}) (*Status, err
 }
 
 func (c *Cluster) refreshBriefly(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, pullTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, pullEvery)
 	defer cancel()
 	return c.Refresh(ctx)
 }
