@@ -43,6 +43,7 @@ type Config struct {
 	User string
 
 	// AppVersion goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued. An unchanged retry keeps its first one.
+	// If it is below the operator's least version, Sync and Live hand in the work, and then fail with the Code "upgrade_required".
 	AppVersion string
 
 	// Key encrypts the store: 32 random bytes, which the app keeps in the system's key store. A store without one is encrypted as it is opened.
@@ -94,14 +95,15 @@ func (c Config) forEngine() device.Config {
 
 // Client is one device's store, and its connection to the cluster.
 type Client struct {
-	path     string
-	config   Config
-	proxy    atomic.Pointer[url.URL]
-	users    users
-	watchers watchers
-	open     context.Context // ends on Close
-	close    context.CancelCauseFunc
-	syncs    sync.RWMutex // read-locked by each Sync and Live, so that Close can wait for them
+	path       string
+	config     Config
+	proxy      atomic.Pointer[url.URL]
+	users      users
+	watchers   watchers
+	minVersion minVersion
+	open       context.Context // ends on Close
+	close      context.CancelCauseFunc
+	syncs      sync.RWMutex // read-locked by each Sync and Live, so that Close can wait for them
 
 	mu      sync.Mutex // held while the store is opened or closed
 	current atomic.Pointer[opening]
@@ -128,6 +130,7 @@ func Open(path string, config Config) (*Client, error) {
 	if config.Token != nil {
 		c.config.Token = c.noting(config.Token)
 	}
+	c.minVersion.current, c.minVersion.end = context.WithCancel(context.Background())
 	c.open, c.close = context.WithCancelCause(context.Background())
 	if err := c.openStore(); err != nil {
 		c.close(err)

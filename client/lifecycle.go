@@ -58,6 +58,7 @@ func (c *Client) openStore() error {
 	engine := c.config.forEngine()
 	engine.Order = o.orderOfNeeds
 	engine.MakeRoom = func() bool { return o.files.GiveWayToRecords() }
+	engine.Observer.Hello = c.hearMinVersion
 	engine.Observer.Table = func(table record.Table, _ record.Position, _ device.Groups) {
 		if table.Type == NeedType {
 			o.noteSource(table, false)

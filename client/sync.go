@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/attach"
 )
 
 // Activity is what a sync is doing, or what it waits for.
@@ -110,10 +111,15 @@ func (c *Client) sync(ctx context.Context, options device.SyncOptions, withFiles
 		if _, someTables := errors.AsType[*device.TableError](err); err != nil && !someTables && !errors.Is(err, ErrEditsWait) {
 			return err
 		}
+		handedIn := true // all that the servers will take
 		if withFiles {
 			if _, failed := c.syncFiles(ctx, o, false, func(string) bool { return false }); failed != nil {
-				err = errors.Join(err, failed)
+				_, someFiles := errors.AsType[*attach.FileError](failed)
+				err, handedIn = errors.Join(err, failed), someFiles
 			}
+		}
+		if _, tooOld := c.minVersion.get(); tooOld != nil && handedIn {
+			err = errors.Join(tooOld, err)
 		}
 		// The check of the store gets the time that is left. To run out of it is no failure, since the next sync goes on with it.
 		if failed := o.store.Verify(ctx); errors.Is(failed, ErrDamaged) || failed != nil && ctx.Err() == nil && !errors.Is(failed, ErrClosed) {
@@ -141,8 +147,10 @@ func (c *Client) syncRecords(ctx context.Context, o *opening, options device.Syn
 }
 
 // Live syncs, and then stays connected: others' changes arrive as they are saved, and edits leave as they are made. Files follow.
-// It returns when ctx ends, there is no token to be had, or the server refuses the device.
-func (c *Client) Live(ctx context.Context) error {
+// It returns when ctx ends, there is no token to be had, or the server refuses the device or the app's version.
+func (c *Client) Live(ctx context.Context) error { return c.liveWhileCurrent(ctx) }
+
+func (c *Client) live(ctx context.Context) error {
 	return c.run(ctx, func(ctx context.Context, o *opening) error {
 		ctx, stop := context.WithCancel(ctx)
 		var checking sync.WaitGroup

@@ -73,6 +73,15 @@ From PostgreSQL 17 a standby can keep a copy of the slot. The witnesses already 
 But it may have the WAL up to the slot's position, and lack the connector's later commit that made that position safe: a row that was deferred, a type that is due for a copy, or the change that made a row need no record. That loss would have been silent.
 So the slot now moves only behind a counted batch, even an empty one, which costs a write of the witnesses where there was only a commit. With a synchronous standby nothing is lost, and no command is needed.
 
+## A least version of the app
+
+| Option | |
+|---|---|
+| The node refuses an old app once it has uploaded | It cannot know when that is: calls wait for each other, files follow, and a request needs its verdict downloaded |
+| **The node only tells the version, and the library fails a sync at its end** | Chosen. No work can be stranded. A library of 0.6.0 is not told, and nothing is enforced |
+
+The trial also asked for a published map of renamed fields, so that a new app shows the old one's waiting edits. [The guide](../docs/releases.md) needs none: the new app uses the old name for as long as a record has it.
+
 ## Open
 
 - Many transactions of under a few hundred rows each are not bulk, and a dispatch waits for a backlog of them. So it does for deferred rows.

@@ -32,7 +32,7 @@ func deviceCommand() *cobra.Command {
 	t := &commandTablet{conn: connectionFlags(cmd)}
 	cmd.PersistentFlags().StringVar(&t.store, "store", "tablet.db", "the tablet's SQLite `file`")
 	cmd.PersistentFlags().StringVar(&t.keyFile, "key-file", "", "encrypt the store with the 32 bytes in this `file`")
-	cmd.PersistentFlags().StringVar(&t.appVersion, "app-version", "", "the `version` that PostgreSQL gets with edits of its types")
+	cmd.PersistentFlags().StringVar(&t.appVersion, "app-version", "", "the app's `version`, for PostgreSQL's function and for \"tablets min-version\"")
 	cmd.AddCommand(t.syncCommand(), t.needCommand(), t.statusCommand())
 	cmd.AddCommand(t.readCommands()...)
 	cmd.AddCommand(t.editCommands()...)

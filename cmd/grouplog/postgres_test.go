@@ -20,6 +20,16 @@ func postgresShell(t *testing.T) *doctest.Shell {
 	return shell
 }
 
+func TestReleasesGuide(t *testing.T) {
+	t.Parallel()
+	shell := postgresShell(t)
+	shell.Page("../../docs/releases.md")
+	shell.Run(`$ grouplog tablets min-version two; grouplog tablets min-version; grouplog tablets min-version --none; grouplog tablets min-version
+grouplog: "two" is not a version ...
+2
+`)
+}
+
 func TestPostgresGuide(t *testing.T) {
 	t.Parallel()
 	shell := postgresShell(t)

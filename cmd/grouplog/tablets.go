@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,7 @@ import (
 )
 
 func tabletsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "tablets", Short: "Say where tablets connect and from which web apps, and let them in after a restore"}
+	cmd := &cobra.Command{Use: "tablets", Short: "Say where tablets connect and from which apps, and let them in after a restore"}
 	conn := connectionFlags(cmd)
 	var none bool
 	publish := &cobra.Command{
@@ -29,7 +30,7 @@ func tabletsCommand() *cobra.Command {
 		}),
 	}
 	publish.Flags().BoolVar(&none, "none", false, "tell tablets the nodes' own addresses again")
-	cmd.AddCommand(publish, originsCommand(conn), reviewTabletsCommand(conn), &cobra.Command{
+	cmd.AddCommand(publish, originsCommand(conn), minVersionCommand(conn), reviewTabletsCommand(conn), &cobra.Command{
 		Use:   "admit DEVICE...",
 		Short: "Let an office program that syncs with its own token through the hold of a restore",
 		Args:  cobra.MinimumNArgs(1),
@@ -106,5 +107,30 @@ func originsCommand(conn *connection) *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&none, "none", false, "allow no web app")
+	return cmd
+}
+
+func minVersionCommand(conn *connection) *cobra.Command {
+	var none bool
+	cmd := &cobra.Command{
+		Use:     "min-version [VERSION]",
+		Short:   "Show or set the least version of the app. An older one still hands in its work, and is then told to upgrade",
+		Example: "  grouplog tablets min-version 2.10",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, given []string) error {
+			version := strings.Join(given, "")
+			if none && len(given) > 0 {
+				return errors.New("give either a version or --none")
+			} else if none || version != "" {
+				return client.Call(cmd.Context(), http.MethodPut, cluster.MinVersionPath, version, nil)
+			}
+			err := client.Call(cmd.Context(), http.MethodGet, cluster.MinVersionPath, nil, &version)
+			if version != "" {
+				say(cmd, "%s", version)
+			}
+			return err
+		}),
+	}
+	cmd.Flags().BoolVar(&none, "none", false, "accept any version again")
 	return cmd
 }

@@ -10,7 +10,7 @@ import (
 var recorded = []string{
 	"tune", "nodes/add", "nodes/drain", "nodes/undrain", "nodes/remove", "trust-disk", "declare-absent",
 	"tokens", "keys/retire", "provider", "devices/revoke", "devices/reinstate", "devices/erase",
-	"tablets/publish", "tablets/admit", "tablets/review", "tablets/release", "tablets/origins",
+	"tablets/publish", "tablets/admit", "tablets/review", "tablets/release", "tablets/origins", "tablets/min-version",
 	"backup/hold", "backup/pin", "backup/settings", "backup/release", "backup/stop", "backup/folders/note", "backup/folders/forget",
 	"groups/split", "groups/merge", "groups/advise", "groups/policy", "groups/pin", "groups/unpin",
 	"retention", "trim", "rules", "rules/remove", "conflict-policy", "previous-values",

@@ -71,6 +71,8 @@ func (c *Cluster) Mount(operator *http.ServeMux) {
 	operator.Handle("POST /admin/v1/tablets/publish", admin.Action(c.publish))
 	operator.Handle("POST /admin/v1/tablets/admit", admin.Action(c.admitThroughHold))
 	operator.Handle("POST /admin/v1/tablets/review", admin.Action(c.review))
+	operator.Handle("PUT "+MinVersionPath, admin.Action(c.setMinAppVersion))
+	operator.Handle("GET "+MinVersionPath, admin.JSON(c.readMinAppVersion))
 	operator.Handle("POST "+releasePath, admin.Action(c.releaseTablets))
 	c.mountScrubs(operator)
 	c.mountForwarding(operator)
