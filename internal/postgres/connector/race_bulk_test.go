@@ -13,7 +13,13 @@ import (
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
-func TestBothSidesRaceBesideBulk(t *testing.T) { raceUnder(t, (*race).besideBulk) }
+func TestBothSidesRaceBesideBulk(t *testing.T) {
+	raceUnder(t, func(r *race) []fault { return r.withBulk().faults() })
+}
+
+func TestBulkRacesChangedConfigurationsAndFailovers(t *testing.T) {
+	raceUnder(t, func(r *race) []fault { return r.withBulk().releasesAndFailovers() })
+}
 
 // bulkChanges each take several pages. The orders in the east are theirs alone, and the first of those has thousands of steps.
 var bulkChanges = []string{
@@ -22,9 +28,9 @@ var bulkChanges = []string{
 	"UPDATE work_order SET crew = chr(97 + $n % 3), status = 'open' WHERE id = 100000",
 }
 
-// besideBulk has the usual faults meet large transactions, which also change the rows that the small ones do.
+// withBulk adds large transactions, which also change the rows that the small ones do.
 // At most two wait to be published, so that a slow machine does not fall behind for good.
-func (r *race) besideBulk() []fault {
+func (r *race) withBulk() *race {
 	r.sql(`INSERT INTO work_order (id, district, crew) SELECT n, 'east', 'a' FROM generate_series(100000, 106000) n;
 INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 	var worker sync.WaitGroup
@@ -52,11 +58,15 @@ INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 			disconnect(conn)
 		}
 	})
+	return r
+}
+
+func (r *race) releasesAndFailovers() []fault {
 	more := []fault{{"change the configuration, and back", r.reconfigure}}
 	if r.hasFailoverSlots() {
 		more = append(more, fault{"fail over to a standby that has the slot", r.failOver})
 	}
-	return append(r.faults(), slices.Repeat(more, 2)...)
+	return slices.Repeat(more, 2)
 }
 
 // reconfigure gives the steps another field and every section another number. It then takes that back, with an init that may be interrupted.
