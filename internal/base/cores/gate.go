@@ -8,8 +8,12 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
-// gateFilled says that some gate has been full since the governor last looked.
+// gateFilled says that over gateCrowd requests for each core have been at the gates at once, since the governor last looked.
 var gateFilled atomic.Bool
+
+const gateCrowd = 8
+
+var atGates atomic.Int64
 
 // gatePasses have waited for gateTime, in nanoseconds, since GateWait was last called.
 var gatePasses, gateTime atomic.Int64
@@ -27,12 +31,14 @@ func GateWait() time.Duration {
 // cores get through them. On a server with cores to spare nobody waits.
 type Gate chan struct{}
 
-// NewGate returns a gate. Its width leaves requests most of the time beside background work, which runs for 10 ms at a turn.
-func NewGate() Gate { return make(Gate, 8*All) }
+// NewGate returns a gate. On a saturated node the scheduler's queue is as long as all that follows from the requests in the gates,
+// and every hop of Raft waits for that. So a gate is only wide enough to leave them much of the time beside background work, which runs for 10 ms at a turn.
+func NewGate() Gate { return make(Gate, max(2*All, 4)) }
 
 // Pass returns once the callers that came before have had their turn on a core.
 func (g Gate) Pass() {
-	if len(g) == cap(g) {
+	defer atGates.Add(-1)
+	if atGates.Add(1) > gateCrowd*int64(All) {
 		gateFilled.Store(true)
 	}
 	came := clock.Now()
