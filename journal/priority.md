@@ -67,9 +67,14 @@ Batch clients now have their own slots and bulkheads, and so do large uploads. A
 
 Neither has its own figure. At scale 0.01 on one core the ordinary p99 went from 55 s to 50, with 1.7 times the work that the core can do, so that run says little. In the next run at full size, with a sender that gathers too, the batch clients held 6 to 120 slots, and a node served 230 to 680 syncs a second.
 
+**The run queue.** A node's was then 60 to 100 ms long, and each of Raft's hops waited in it. The requests in the gates, and all that follows from them, are that queue. So each gate now takes two for each core in place of eight, and four at least.
+In one pair of runs on three servers that shared a core, beside a CI run, widths of 8 and 2 gave a median wait in the queue of 40 and 10 ms, and a p90 of 192 and 75. Each node served 34 syncs a second in both, but turned away 16 and 37. It has not run at full size.
+
+**Streams.** The third run refused 200 to 300 tables a second for want of streams to peers. A peer's share is now of the nodes that are up, and bulk downloads get only its first quarter. That has no figure yet.
+
 ## What stands in the way
 
-- **Interactive work alone saturates the storm day,** and priority cannot order that. A node's run queue was then 60 to 100 ms long, and each of Raft's hops waited in it.
+- **Interactive work alone saturates the storm day,** and priority cannot order that.
 - **A node turns away two to five dials for each sync.** It calls back three tablets for each place on purpose. Holding them in place of refusing needs a new notice in the protocol.
 - A download that loses its link while it queues starts again at the back.
 - Splits and training do not wait for calm. They were 0.6% of the CPU.

@@ -26,7 +26,7 @@ type peerAnswer struct {
 }
 
 func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesCall) (*peerAnswer, error) {
-	release, room := r.streams.take(node, len(r.cluster.View().Nodes))
+	release, room := r.streams.take(node, r.nodesUp())
 	if release == nil {
 		return nil, errNoStream
 	}

@@ -11,7 +11,7 @@ import (
 // A bulk download leaves roomForBulk, since it keeps its stream while it waits for the holder's cores.
 const (
 	smallAnswer               = 32 << 10
-	roomForLarge, roomForBulk = 1.0 / 4, 1.0 / 2
+	roomForLarge, roomForBulk = 1.0 / 4, 3.0 / 4
 )
 
 var (
@@ -21,7 +21,7 @@ var (
 )
 
 // streamCount bounds the answers that are open from each peer. One stays open, on both nodes, until its device has read it.
-// Each pair of nodes gets an equal share, so the holder's are bounded too.
+// Each pair of nodes that are up gets an equal share, so the holder's are bounded too.
 type streamCount struct {
 	size int
 
@@ -43,4 +43,14 @@ func (s *streamCount) take(node peer.NodeID, nodes int) (release func(), room fl
 		defer s.mu.Unlock()
 		s.open[node]--
 	}), float64(share-s.open[node]) / float64(share)
+}
+
+// nodesUp counts this node too. Those that are left after a fault take on the lost ones' devices, and need their streams.
+func (r *Router) nodesUp() (up int) {
+	for _, n := range r.cluster.View().Nodes {
+		if n.ID == r.transport.Self() || r.transport.Alive(n.ID) {
+			up++
+		}
+	}
+	return up
 }
