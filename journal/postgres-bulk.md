@@ -28,6 +28,8 @@ Overtaking in the connector is not enough, since each region's uploads keep thei
 | `DispatchBesideBulk` | 6,728 | 1,991 |
 | `DispatchBesideCopy` | 1,262 | 1,552 |
 
+Each is one run, since the machine was never quiet enough for more. The bulk update itself took 9.7 s to be published, against 7.9.
+
 **Wrong guess:** that a session could still end at any change of the catalog. The seeded test with bulk has a table truncated every second or two. Each new session read the same large transactions again, and the slot stood still for the two minutes of the test's patience.
 The earlier design had that too, for one transaction that outlasts the time between two migrations. A session now goes on until the slot has passed the bulk that it had in hand. A migration is heeded that much later, but each read still checks the names that it uses.
 
@@ -55,6 +57,9 @@ Such a page may be older than what the session has read since, for a change in t
 |---|---|---|
 | Rows a second | 32,200, 33,300 | 41,600, 42,100 |
 | The connector's peak, in MiB | 111, 124 | 237, 245 |
+
+**The mark is missed.** At 81 µs a row, seven cores allow 86,000, and these runs used only 3.4 of them. What they waited for was not measured.
+The suspects are the window, which narrows when the cluster is slow, the one goroutine that packs, and other work on those cores. Reading by `ctid` and not by key might also save 10 µs a row.
 
 ## A changed configuration
 
