@@ -242,7 +242,7 @@ func TestNoEditIsLostOrDoubledIfTheLentRoomIsTaken(t *testing.T) {
 		disk, config := smallDisk{vfs.Find(""), t.TempDir(), 16 << 20}, site.Config(fmt.Sprint("ana", moment))
 		tab := disk.open(t, config)
 		must(t, tab.SetNeeds(whole(orders)))
-		tab.sync(site.Ctx)
+		tab.sync(t.Context())
 		tab.add(orders, 1)
 		must(t, tab.store.Close())
 		disk.fill(t, 0)
@@ -258,7 +258,7 @@ func TestNoEditIsLostOrDoubledIfTheLentRoomIsTaken(t *testing.T) {
 		if err == nil {
 			tab.store = store
 			if tab.Device, err = device.New(store, config); err == nil {
-				_, err = tab.Sync(site.Ctx)
+				_, err = tab.Sync(t.Context())
 			}
 			tab.wantTally(orders, int(moment))
 			_ = store.Close() // it may lack the room to note that
@@ -275,7 +275,7 @@ func TestNoEditIsLostOrDoubledIfTheLentRoomIsTaken(t *testing.T) {
 			must(t, os.Remove(video))
 		}
 		tab = disk.open(t, config)
-		tab.sync(site.Ctx)
+		tab.sync(t.Context())
 		tab.wantTally(orders, int(moment))
 		tab.sameAsFresh(site, orders)
 		if summary, err := tab.store.Summary(); err != nil || len(summary.Unsaved)+summary.Problems > 0 {
