@@ -61,6 +61,15 @@ Downloads write anyway, and know exactly what they replace. Reads only update a 
 A first sync and a `Get` are within the noise, and an edit nearly so. Each record that a read returns costs 3 µs for its version. Each record that a download changes costs about 33 µs, to read it again and write its past. That has not been tuned.
 `sqlstore` has grown by 610 lines, and the package `versions` has 948.
 
+**Remembering what leaves with a need** was measured by another developer: the tablet's CPU time with 20,000 records that the app has read, old and new in turn, on a machine whose load was about 180.
+
+| | e4627a7c | After |
+|---|---|---|
+| Dropping the need, ms | 515, 418, 357 | 622, 754, 561 |
+| A patch, ms | 1.95, 1.68, 2.39 | 2.00, 2.81, 1.89 |
+
+So a drop takes about half as long again, or 10 µs more a record. A patch's change is within that noise. `BenchmarkTablet` has both cases.
+
 ## Wrong guesses
 
 - That a kill could count everything as read since the opening. Apps are killed all the time, so each record of the first sync conflicted. The stories found it at once.
