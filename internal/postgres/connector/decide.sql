@@ -62,6 +62,21 @@ BEGIN
   END IF;
 END $$;
 
+-- await_turn takes a lock that is held for less time than it takes to wake a process. In its queue, each holder would have to be woken.
+CREATE FUNCTION pg_temp.await_turn() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  FOR naps IN 1 .. 20 LOOP
+    FOR tries IN 1 .. 40 LOOP
+      FOR pause IN 1 .. 1000 LOOP END LOOP; -- tries without a pause would keep the holder from the table of locks
+      IF pg_try_advisory_xact_lock(:turn_lock) THEN
+        RETURN true;
+      END IF;
+    END LOOP;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RETURN pg_advisory_xact_lock(:turn_lock) IS NOT NULL;
+END $$;
+
 -- decide applies or refuses a request, and returns its outcome with a code and a message. A request that has a verdict keeps it.
 -- One that is slow, or fails in a way that may pass, goes to grouplog.waiting, and its sender's later ones follow it there.
 -- In a phase of the validator's the transaction is serializable, and otherwise it runs alone. For fault and unchecked, see the type attempt.
@@ -74,6 +89,7 @@ DECLARE
   cause text;   -- why it waits
   known boolean; -- it has a verdict
   kept_until timestamptz;
+  outcome text[];
   done boolean; -- PERFORM takes several times as long as an assignment
 BEGIN
   IF phase <> 0 THEN
@@ -168,15 +184,15 @@ BEGIN
   IF known THEN
     RETURN '{known,"",""}';
   END IF;
-  -- From the lock among these values until the commit, requests go one at a time.
-  INSERT INTO grouplog.request VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.marker, r.number, r.made, r.app_version,
+  -- From the lock among these values until the commit, requests go one at a time. That bounds their rate, so all that can be is done before.
+  INSERT INTO grouplog.request AS q VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.marker, r.number, r.made, r.app_version,
     edits, clock_timestamp(), code, message, decode(r.key, 'base64'), now() + keep,
-    CASE WHEN pg_advisory_xact_lock(:turn_lock) IS NOT NULL THEN
-      coalesce(r.turn, setval('grouplog.turn', greatest(nextval('grouplog.turn'), (1000000 * date_part('epoch', clock_timestamp()))::bigint))) END, r.retried_by);
-  IF phase <> 0 AND pg_try_advisory_xact_lock_shared(phase) THEN -- the validator has gone
-    RAISE serialization_failure;
-  END IF;
-  RETURN ARRAY[CASE WHEN code IS NULL THEN 'applied' ELSE 'refused' END, coalesce(code, ''), coalesce(message, '')];
+    CASE WHEN pg_try_advisory_xact_lock(:turn_lock) OR pg_temp.await_turn() THEN
+      coalesce(r.turn, setval('grouplog.turn', greatest(pg_sequence_last_value('grouplog.turn') + 1, (1000000 * date_part('epoch', clock_timestamp()))::bigint))) END,
+    r.retried_by)
+  RETURNING CASE WHEN phase <> 0 AND pg_try_advisory_xact_lock_shared(phase) THEN '{conflict,"",""}' -- the validator has gone
+    WHEN q.code IS NULL THEN '{applied,"",""}' ELSE ARRAY['refused', q.code, coalesce(q.message, '')] END INTO outcome;
+  RETURN outcome;
 END $$;
 
 -- is_plain is true if nothing is known of these requests. It is asked before their transactions, in which it would make them conflict.
@@ -214,13 +230,14 @@ BEGIN
         RAISE;
       END IF;
     END;
-    outcomes := outcomes || outcome;
-    IF outcome[1] IN ('applied', 'refused', 'known', 'waits') THEN
+    IF outcome[1] = ANY ('{applied,refused,known,waits}') THEN
       COMMIT AND CHAIN;
     ELSE
       ROLLBACK;
+      outcomes := outcomes || outcome;
       RETURN;
     END IF;
+    outcomes := outcomes || outcome;
     EXIT WHEN outcome[1] = 'waits' AND plain OR clock_timestamp() > statement_timestamp() + :run_time;
   END LOOP;
 END $$

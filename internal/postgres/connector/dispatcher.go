@@ -29,7 +29,8 @@ type dispatcher struct {
 	ended   chan func() error // each piece of work sends what the dispatcher is to do about it
 	workers sync.WaitGroup
 
-	runLength           int // that fits runTime
+	runLength           int  // that fits runTime
+	serial              bool // all run alone, so further runs would only queue where no tablet can pass them
 	strain              int
 	aloneUntil          time.Time
 	refusedUntil        time.Time // PostgreSQL has no connection to spare
@@ -81,7 +82,7 @@ func (a *applier) dispatch(ctx context.Context, pages <-chan page) error {
 func (p *dispatcher) start(ctx context.Context) {
 	for len(p.idle) > 0 {
 		d := p.idle[len(p.idle)-1]
-		if d.conn == nil && p.busy > 0 && time.Now().Before(p.refusedUntil) {
+		if p.busy > 0 && (p.serial || d.conn == nil && time.Now().Before(p.refusedUntil)) {
 			return
 		}
 		flush := !p.flushing && (p.unflushed || p.queue.cursor != p.stored)
@@ -120,6 +121,7 @@ func (p *dispatcher) decide(d *decider, r *run) func(context.Context) func() err
 			loops.Sleep(ctx, retryPeriod)
 		}
 		return func() error {
+			p.serial = d.serial
 			p.account(r, result)
 			p.queue.finish(r, result.done)
 			return p.takeBack(d, err)
