@@ -46,8 +46,55 @@ Strict order is kept for one author's requests to one row, which [an erase](bugs
 A request that has conflicted twice takes turns with the others that have, and after four times it runs alone. If three tries in five fail, all run alone for 2 s.
 Requests that wait used to run beside the others under a lock of their own, so 0.6.0's order was not quite serial either. They now run in the same way as the rest.
 
+## What bounds the rate
+
+`BenchmarkRequests` with one node, on seven cores of a machine that was busy with other work. One build varied by a fifth or more, and each row here is one or two runs. *Decided* runs from the first verdict to the last.
+
+| The lock for turns, with a trivial function | Decided a second, 8 connections | 4 connections |
+|---|--:|--:|
+| PostgreSQL's queue. Seven samples in ten were waiting there | 2,040, 2,156 | |
+| Tries without a pause, then naps of 1 ms | 3,425, 3,136 | |
+| The same, with fewer expressions and one WAL record less under the lock | 3,268 | 3,814 |
+| 1,500 tries before a nap | 2,639 | |
+| 15 tries with pauses | 4,881 | |
+| **40 tries with pauses** | 5,871 | 6,542 |
+| No lock, which is wrong, as a bound | 7,804 | |
+
+**Wrong guesses:** that the lock is held too briefly to matter, and then that trimming what runs under it would help. The cost was waking each holder, and after that the spinners' hold on PostgreSQL's table of locks.
+PL/pgSQL prepares each expression anew in each transaction. Putting the rare ones behind few conditions took a request from 390 and 422 µs of PostgreSQL's CPU to 344 and 356, around a function of 60 to 80.
+
+| Against pgbench, with `fsync` on | Decided a second | From the start until published | pgbench |
+|---|--:|--:|--:|
+| One connection, as before | | 561, 542 | |
+| Trivial, 4 connections | 6,973, 6,614 | 4,277, 4,008 | 3,288, 3,815 |
+| 10 ms, 32 connections | 2,214, 2,351, 2,211 | 1,780, 1,854, 1,754 | 2,466, 2,465, 2,475 |
+
+pgbench waits for the disk at each commit, and the connector every 20 ms. The middle column includes reading the whole backlog first, and the publishing that is left at the end.
+
+**Those rates moved the backlog to the stream.** Behind 100,000 requests, one more had its verdict on the tablet in 0.56 s at most while the lock was slow. Once it was fast, that took up to 17 s, on four overloaded cores.
+So requests now get one connection while 2,000 verdicts wait to be published: 1.2 s at most, on three such cores. A trivial function's rate is therefore the publisher's, and has not been measured again on seven cores.
+
+`BenchmarkHotRows` puts a fifth as many requests for three rows before the backlog. With the slow lock the others ran at 1,727 a second, or 1,827 if the rows were not named, against 2,040 without any. With the fast one, on four cores, those were 4,304 and 3,434.
+
+**Found by the seeded test,** on a slow machine: no two requests overlapped for two minutes. PostgreSQL scans a small table once it has been analysed, and then every two requests that write there conflict. So the function runs with `enable_seqscan` off.
+
+## The shift change
+
+`BenchmarkShiftChange -fleet 200 -window 15s`: 6,122 requests from real tablets, with three nodes, all on four overloaded cores, one run each. The wait runs from link-up until the tablet shows its verdicts and rows.
+
+| Killed at the peak, for 2 s | p50, s | p99, s |
+|---|--:|--:|
+| Nothing | 1.3 | 2.5 |
+| A node | 2.3 | 4.8 |
+| The connector | 3.4 | 6.2 |
+| PostgreSQL | 10.2 | 13.9 |
+
+Each run ended with every row, record and tablet as the work required. Only the last had the pacing and `enable_seqscan` off.
+
 ## Open
 
+- To do without the lock, every antidependency between overlapping requests would have to be fatal. A transaction that commits thousands of times a second, and that each request reads last, would do that. It was not built.
+- A function that reads a table which has no fitting index conflicts with all who write there, and ends up running alone.
 - The application may lock a parent row without changing it, to guard its children. A request that locks it next reads the children as of its own start. The manual says so.
 - A function that is replaced by one with `WHEN OTHERS` is noticed at the next run, so up to 140 ms later in a backlog.
 - Where all requests run alone, a slow one holds up the others for its whole time, up to 30 s. So does one that is slow and keeps conflicting.

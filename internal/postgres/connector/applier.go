@@ -37,6 +37,9 @@ var decidingSettings = map[string]string{
 	"default_transaction_isolation": "read committed",
 	"synchronous_commit":            "off", // nothing is published before a later commit has waited for the disk
 	"lock_timeout":                  "0",   // see lookout.go
+	// PostgreSQL would scan a small table although it has an index, and a scan conflicts with every write there.
+	"enable_seqscan": "off",
+	"jit":            "off", // a scan that is needed all the same now looks costly enough to compile
 }
 
 func (s *session) openApplier(ctx context.Context) (_ *applier, err error) {

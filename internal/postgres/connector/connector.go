@@ -36,6 +36,7 @@ type Connector struct {
 	behind  map[string]behindType // by label. It outlasts a session, as the lag does
 
 	longestRequest time.Duration
+	verdictsOwed   owedVerdicts
 }
 
 // New returns a connector. It does not use the network.

@@ -197,7 +197,7 @@ END $$;
 
 -- is_plain is true if nothing is known of these requests. It is asked before their transactions, in which it would make them conflict.
 CREATE FUNCTION pg_temp.is_plain(ids text[], senders text[]) RETURNS boolean LANGUAGE plpgsql
-SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN NOT (EXISTS (SELECT FROM grouplog.request WHERE verdict_id = ANY (ids)) OR EXISTS (SELECT FROM grouplog.repeated WHERE verdict_id = ANY (ids))
     OR EXISTS (SELECT FROM grouplog.waiting WHERE sender = ANY (senders)));

@@ -29,6 +29,7 @@ type dispatcher struct {
 	ended   chan func() error // each piece of work sends what the dispatcher is to do about it
 	workers sync.WaitGroup
 
+	paced               bool // a publisher is at work beside it
 	runLength           int  // that fits runTime
 	serial              bool // all run alone, so further runs would only queue where no tablet can pass them
 	strain              int
@@ -41,8 +42,9 @@ type dispatcher struct {
 }
 
 // dispatch decides the pages' requests, until there are no more.
-func (a *applier) dispatch(ctx context.Context, pages <-chan page) error {
-	p := &dispatcher{applier: a, queue: newQueue(), ended: make(chan func() error, a.connections), runLength: 1}
+func (a *applier) dispatch(ctx context.Context, pages <-chan page, paced bool) error {
+	a.verdictsOwed.Store(0)
+	p := &dispatcher{applier: a, paced: paced, queue: newQueue(), ended: make(chan func() error, a.connections), runLength: 1}
 	deciders := make([]*decider, a.connections)
 	for i := range deciders {
 		deciders[i] = a.newDecider(false)
@@ -82,7 +84,7 @@ func (a *applier) dispatch(ctx context.Context, pages <-chan page) error {
 func (p *dispatcher) start(ctx context.Context) {
 	for len(p.idle) > 0 {
 		d := p.idle[len(p.idle)-1]
-		if p.busy > 0 && (p.serial || d.conn == nil && time.Now().Before(p.refusedUntil)) {
+		if p.busy > 0 && (p.serial || p.paced && p.verdictsOwed.Load() > mostOwed || d.conn == nil && time.Now().Before(p.refusedUntil)) {
 			return
 		}
 		flush := !p.flushing && (p.unflushed || p.queue.cursor != p.stored)

@@ -33,7 +33,6 @@ func TestTheRecordedOrderIsASerialOrder(t *testing.T) {
 		t.Run(validator, func(t *testing.T) {
 			s := newSite(t, utilitySchema+meetingPoints+functionOf("read numeric := (SELECT hours FROM work_order WHERE id = 2);",
 				"IF author = 'ana' THEN PERFORM stay(); END IF; UPDATE work_order SET hours = read + 1 WHERE id = own;"), utilityMapping)
-			s.sql("ALTER FUNCTION apply SET enable_seqscan = off") // or each would read what the other writes
 			s.withRequests().init().snapshotDatabase()
 			r, ana, ben := s.run(), s.technician("ana", nil), s.technician("ben", nil)
 			// In the first round, the start of Ben's session may void Ana's plans, which has her run again in any case.
@@ -212,4 +211,24 @@ func TestAnAuthorsOldStoreComesBeforeTheNewOnTheRowsThatBothName(t *testing.T) {
 	after.ask(1, `{"status":"closed"}`)
 	must(t, cmp.Or(before.SyncRecords(t.Context()), after.SyncRecords(t.Context())))
 	s.init().wantTexts("SELECT status FROM work_order WHERE id = 1", "closed")
+}
+
+func TestRequestsForDifferentRowsOfASmallTableDoNotConflict(t *testing.T) {
+	const statements = "UPDATE work_order SET hours = hours + 1 WHERE id = own; IF author = 'ana' THEN PERFORM stay(); END IF;"
+	s := newSite(t, utilitySchema+meetingPoints+functionOf("", statements)+"ANALYZE work_order", utilityMapping, "autovacuum=off")
+	r, ana, ben := s.withRequests().init().run(), s.technician("ana", nil), s.technician("ben", nil)
+	for round := range 8 { // the start of a session may void plans, which counts as a conflict too
+		before := r.metric("request_conflicts_total")
+		s.sql("SELECT setval('arrived', 1, false), setval('released', 1, false)")
+		ana.askNow(1)
+		s.awaitSQL("SELECT is_called FROM arrived")
+		ben.askNow(2)
+		s.awaitSQL(fmt.Sprint("SELECT count(*) > ", 2*round, " FROM grouplog.request"))
+		s.sql("SELECT nextval('released')")
+		ana.wantCodes(strings.Repeat(",", round))
+		if r.metric("request_conflicts_total") == before {
+			return
+		}
+	}
+	t.Error("they have conflicted each time")
 }

@@ -251,6 +251,7 @@ func (s *session) settle(ctx context.Context) error {
 		}
 	}
 	s.puts += int64(f.puts - len(withdrawn))
+	s.verdictsOwed.settle(f.rows)
 	s.metrics.badRows.Store(int64(s.badRows))
 	s.metrics.records.WithLabelValues("put").Add(float64(f.puts))
 	s.metrics.records.WithLabelValues("delete").Add(float64(f.deletes))

@@ -69,7 +69,7 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 		group.Go(func() error { return patient.retryWaiting(ctx, func(bool) bool { return false }) })
 	}
 	group.Go(func() error {
-		if err := a.dispatch(ctx, pages); err != nil {
+		if err := a.dispatch(ctx, pages, follow); err != nil {
 			return err
 		}
 		deadline := time.Now().Add(idleTimeout)
