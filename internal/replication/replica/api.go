@@ -159,7 +159,7 @@ type Config struct {
 	Nodes  func() []NodeID
 	Logger *slog.Logger
 
-	// The explorer sets these two. afterStep runs under the lock, before anything is sent. A seed of zero is drawn at random.
+	// Only tests set these two. afterStep runs under the lock, before anything is sent. A seed of zero is drawn at random.
 	afterStep func(*Host)
 	seed      uint64
 }

@@ -290,8 +290,16 @@ func TestANodeWinsNoTermThatIsNotOnItsDisk(t *testing.T) {
 // win the same term again with C's vote, and write other entries that B could not tell from those.
 func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, 3, 1, nil)
 		const A, B, C NodeID = 1, 2, 3
+		// The others' turns are put off at each step, since a node that has just started may stand before any time passes.
+		var onlyAStands atomic.Bool
+		c := newCluster(t, 3, 3, 1, func(cfg *Config) {
+			cfg.afterStep = func(h *Host) {
+				if g := h.raftGroups[0]; g != nil && h.self != A && onlyAStands.Load() {
+					g.election.campaignAt, g.election.attempts = h.now.Add(time.Second), 1
+				}
+			}
+		})
 		c.must(c.node(B).TransferLeader(c.ctx, 0, B))
 		c.put(0, "base", 0)
 		c.expect(1, c.ids...)
@@ -300,7 +308,7 @@ func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
 		stuck := make(chan struct{})
 		release := sync.OnceFunc(func() { close(stuck) })
 		defer release()
-		var cutting, onlyAStands atomic.Bool
+		var cutting atomic.Bool
 		cutting.Store(true)
 		c.onSync(func(id NodeID) {
 			if id == A {
@@ -311,17 +319,6 @@ func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
 			}
 		})
 		onlyAStands.Store(true)
-		go func() {
-			for onlyAStands.Load() && sleep(c.ctx, 2*time.Millisecond) {
-				for _, n := range c.nodes() {
-					if n.self != A {
-						_ = n.locked(func() {
-							n.raftGroups[0].election.campaignAt, n.raftGroups[0].election.attempts = n.now.Add(time.Second), 1
-						})
-					}
-				}
-			}
-		}()
 
 		c.put(0, "x", 0) // A's writer is now inside its fsync
 		c.kill(C)
