@@ -62,11 +62,17 @@ func (t *commandTablet) online(cmd *cobra.Command) (client.Config, error) {
 	}, nil
 }
 
-// reportWaits says why a sync is held up, at most every few seconds.
+// reportWaits says why a sync is held up, at most every few seconds. The time that the store takes to open is no such wait.
 func reportWaits(cmd *cobra.Command) func(client.Progress) {
-	last := time.Now()
+	var last time.Time
 	return func(p client.Progress) {
-		if time.Since(last) < 2*time.Second || p.Activity == client.Idle || p.Activity == client.UpToDate {
+		if p.Activity == client.Idle || p.Activity == client.UpToDate {
+			return
+		}
+		if last.IsZero() {
+			last = time.Now()
+		}
+		if time.Since(last) < 2*time.Second {
 			return
 		}
 		last = time.Now()
