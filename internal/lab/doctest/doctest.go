@@ -57,8 +57,14 @@ func (s *Shell) Page(path string) {
 
 var command = regexp.MustCompile(`(?m)^\$ (.*<<'EOF'\n(?s:.*?)\nEOF|.*)\n`)
 
-// An import reports its progress only if it takes over a second, and an operator's call over five, which is the machine's doing.
-var progress = regexp.MustCompile(`(?m)^(\d+ rows read( \(\d+%\))?(, \d+ saved, \d+ a second)?|Waiting for \S+, for \S+ so far: .*)\n`)
+// progress matches the lines that a command prints only if it is slow, which is the machine's doing. A line that gives an error is not one.
+var progress = regexp.MustCompile(`(?m)^(` + strings.Join([]string{
+	`\d+ rows read( \(\d+%\))?(, \d+ saved, \d+ a second)?`,               // an import
+	`Waiting for \S+, for \S+ so far: .*`,                                 // an operator's call
+	`Waiting: \S.*`,                                                       // a change of the cluster
+	`[a-z ]+: sent \S+ \w+ of \S+ \w+, received \S+ \w+ of about \S+ \w+`, // a tablet's sync
+	`(up|down)loading file \S+: \S+ \w+ of \S+ \w+`,                       // a tablet's file
+}, "|") + `)\n`)
 
 // Run runs commands and their expected output, with the variable URL set to the first node's.
 func (s *Shell) Run(transcript string) {
