@@ -8,12 +8,14 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// Two kinds of function would go wrong in a SERIALIZABLE transaction, so requests that may reach one all run alone:
+// These kinds of function would go wrong in a SERIALIZABLE transaction, so requests that may reach one all run alone:
 //
 //   - One that catches every error also catches a serialization failure. PostgreSQL would then commit the request without the work that failed.
+//   - One that catches a duplicate key would not see the row that has it, if the application has committed that since its start.
+//   - One that skips a locked row, or catches the failure to lock it, would act on a request that has not committed.
 //   - One that takes a lock in order to read what the application has committed would still read as of its start.
 //
-// Nothing tells afterwards whether either has happened, so this goes by the source, and errs on the side of caution.
+// Nothing tells afterwards whether any of this has happened, so this goes by the source, and errs on the side of caution.
 // A function may reach any other whose name is in its text, and with EXECUTE all but an extension's. So may every trigger's,
 // and any on which something depends, such as a view, a default or a policy.
 const findHazardSQL = `
@@ -27,6 +29,9 @@ hazards AS (
   SELECT * FROM (SELECT oid, CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'is in ' || lanname || ', and may catch a serialization failure'
     WHEN source ~ '\m(when|or)(\s|--[^\n]*\n|/\*.*\*/)+("?(others|serialization_failure|deadlock_detected|transaction_rollback|out_of_memory|insufficient_resources)\M|sqlstate\s*''(40|53))'
       THEN 'can catch a serialization failure, as WHEN OTHERS does'
+    WHEN source ~ '\m(when|or)(\s|--[^\n]*\n|/\*.*\*/)+("?((unique|exclusion|foreign_key|integrity_constraint)_violation|lock_not_available|object_not_in_prerequisite_state)\M|sqlstate\s*''(23(000|503|505|p01)|55(000|p03)))'
+      THEN 'can catch an error that another transaction has caused, such as a duplicate key'
+    WHEN source ~ '\mskip\s+locked\M' THEN 'skips locked rows'
     WHEN source ~ 'advisory(_xact)?_lock|\mlock\s+table\M|(^|[;''\n]|\m(begin|then|else|loop)\M)\s*lock\s' THEN 'takes an advisory lock or a table''s'
     END AS why FROM own) f WHERE why IS NOT NULL),
 callers(oid, hazard) AS (
