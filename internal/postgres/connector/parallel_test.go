@@ -188,16 +188,16 @@ func TestRequestsRunOneAtATimeIfTheyMayReachAFunctionThatNeedsIt(t *testing.T) {
 
 func TestRequestsMakeDoWithTheConnectionsThatPostgresAllows(t *testing.T) {
 	const role = "CREATE ROLE limited LOGIN REPLICATION CONNECTION LIMIT 12; GRANT ALL ON DATABASE postgres TO limited; GRANT ALL ON SCHEMA public TO limited; SET ROLE limited;"
-	for _, connections := range []*int{nil, new(40)} {
-		t.Run(fmt.Sprint(connections != nil), func(t *testing.T) {
+	for _, connections := range []int{4, 40} {
+		t.Run(fmt.Sprint(connections), func(t *testing.T) {
 			s := newSite(t, role+utilitySchema+functionOf("", "PERFORM pg_sleep(0.02);"), utilityMapping)
 			s.config.Database += "&user=limited"
-			s.withRequests().config.Requests.Connections = connections
+			s.withRequests().config.Requests.Connections = &connections
 			s.init().upload("fleet", 300, 1, func(n int) int { return n })
 			s.run()
 			s.run()
 			s.awaitSQL("SELECT count(*) = 300 FROM grouplog.request WHERE code IS NULL")
-			if log := s.log.String(); strings.Contains(log, "too many connections") != (connections != nil) {
+			if log := s.log.String(); strings.Contains(log, "too many connections") != (connections > 4) {
 				t.Error(log)
 			}
 		})

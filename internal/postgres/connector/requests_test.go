@@ -32,7 +32,7 @@ BEGIN
 END $$;`
 
 func (s *site) withRequests() *site {
-	s.config.Requests = &mapping.Requests{Function: "apply"}
+	s.config.Requests = &mapping.Requests{Function: "apply", Connections: new(4)}
 	return s
 }
 

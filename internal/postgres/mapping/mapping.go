@@ -74,7 +74,7 @@ type Requests struct {
 // Concurrency is how many requests may run at a time. r may be nil.
 func (r *Requests) Concurrency() int {
 	if r == nil || r.Connections == nil {
-		return 4
+		return 1 // more can change what a function sees of the application's work: journal/bugs/parallel-requests-miss-others-work.md
 	}
 	return *r.Connections
 }
