@@ -29,15 +29,21 @@ var bulkChanges = []string{
 }
 
 // withBulk adds large transactions, which also change the rows that the small ones do.
-// At most two wait to be published, so that a slow machine does not fall behind for good.
+// At most ten wait to be published, so that a slow machine does not fall behind for good.
 func (r *race) withBulk() *race {
 	r.sql(`INSERT INTO work_order (id, district, crew) SELECT n, 'east', 'a' FROM generate_series(100000, 106000) n;
 INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 	var worker sync.WaitGroup
-	r.t.Cleanup(worker.Wait)
+	committed := 0
+	r.t.Cleanup(func() {
+		worker.Wait()
+		if committed < 5 {
+			r.t.Errorf("only %d large transactions have committed", committed)
+		}
+	})
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	worker.Go(func() {
-		passed := [2]string{"0/0", "0/0"} // where the last two have ended
+		passed := slices.Repeat([]string{"0/0"}, 10) // where the last ones have ended
 		for ctx := r.t.Context(); loops.Sleep(ctx, time.Duration(random.IntN(3000))*time.Millisecond); {
 			script := bulkChanges[random.IntN(len(bulkChanges))] + ";" + dispatches[random.IntN(len(dispatches))]
 			fill := strings.NewReplacer("$order", fmt.Sprint(1+random.IntN(raceOrders)), "$step", fmt.Sprint(random.IntN(100)), "$n", fmt.Sprint(random.IntN(100)))
@@ -48,12 +54,14 @@ INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 			// A restore takes the WAL back. The rows are the truth, whatever fails.
 			const due = "SELECT pg_current_wal_lsn() < $1::text::pg_lsn OR confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots WHERE slot_type = 'logical'"
 			var room bool
-			if conn.QueryRow(ctx, due, passed[0]).Scan(&room) == nil && room {
+			if conn.QueryRow(ctx, due, passed[0]).Scan(&room) != nil || room { // as without a slot
 				r.working.RLock()
-				_, _ = conn.Exec(context.WithoutCancel(ctx), fill.Replace(script))
+				if _, err := conn.Exec(context.WithoutCancel(ctx), fill.Replace(script)); err == nil {
+					committed++
+				}
 				r.working.RUnlock()
-				passed[0] = passed[1]
-				_ = conn.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&passed[1])
+				passed = append(passed[1:], passed[9])
+				_ = conn.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&passed[9])
 			}
 			disconnect(conn)
 		}
