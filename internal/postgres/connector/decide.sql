@@ -170,6 +170,9 @@ BEGIN
     ELSIF known IS NULL AND code IS NULL AND NOT plain THEN
       INSERT INTO grouplog.repeated SELECT * FROM json_to_recordset(r.origins) AS o(verdict_id text, part bigint)
       WHERE o.verdict_id <> r.verdict_id ON CONFLICT DO NOTHING;
+      INSERT INTO grouplog.mark SELECT e->>'id', e->>'type', o.marker, r.number -- see request.Origin.Marker
+      FROM json_to_recordset(r.origins) AS o(edit int, marker text), jsonb_array_element(edits, o.edit) e
+      WHERE o.marker IS NOT NULL AND e->>'type' = ANY (types) AND octet_length(e->>'id') <= 512 ON CONFLICT DO NOTHING;
     END IF;
     IF retrying THEN
       DELETE FROM grouplog.waiting w WHERE w.verdict_id = r.verdict_id;

@@ -69,7 +69,7 @@ FROM grouplog.request WHERE kept_until < now() ORDER BY kept_until LIMIT $1`
 	const forget = `
 WITH gone AS (UPDATE grouplog.request SET kept_until = NULL WHERE verdict_id = ANY ($1) RETURNING marker, number, edits, code)
 DELETE FROM grouplog.mark m USING gone, jsonb_array_elements(CASE WHEN gone.code IS NULL THEN gone.edits END) e
-WHERE (m.id, m.type, m.marker, m.number) = (e->>'id', e->>'type', gone.marker, gone.number)`
+WHERE (m.id, m.type, m.number) = (e->>'id', e->>'type', gone.number) AND (m.marker = gone.marker OR starts_with(m.marker, '` + request.OriginPrefix + "'))"
 	_, err = conn.Exec(ctx, forget, names)
 	return len(expired) == batch, err
 }

@@ -97,6 +97,33 @@ func TestARequestThatTwoCopiesOfAStoreRetryCountsOnce(t *testing.T) {
 	s.wantTexts("SELECT sum(hours) FROM work_order", "8")
 }
 
+func TestARequestThatTwoCopiesOfAStoreRetryShowsOnceBeforeItsVerdict(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	r := s.withRequests().init().run()
+	first, second, config := s.tabletPath(), s.tabletPath(), s.tabletConfig("ana", []string{"north/*"}, mayAsk)
+	ana := s.openTablet(first, config, northsOrders)
+	s.held(ana)
+	problem := s.refusedOnce(ana, 1)
+	must(t, ana.Close())
+	must(t, os.CopyFS(filepath.Dir(second), os.DirFS(filepath.Dir(first))))
+	ana = s.openTablet(first, config, northsOrders)
+	must(t, ana.Resolve(problem.ID, problem.Edit))
+	s.problemsOf(ana)
+	r.stop()
+
+	ana = s.openTablet(second, config, northsOrders)
+	s.held(ana)
+	must(t, ana.Resolve(problem.ID, problem.Edit))
+	if shown := s.held(ana)[0]; !strings.Contains(shown, `"hours":8`) {
+		t.Error(shown)
+	}
+
+	s.init().sql("UPDATE grouplog.request SET kept_until = now()")
+	s.run()
+	s.awaitSQL("SELECT count(kept_until) = 0 FROM grouplog.request")
+	s.wantTexts("SELECT count(*) FROM grouplog.mark", "0")
+}
+
 func TestARefusalStandsWhenBothSidesAreRestored(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
 	s.withRequests().init().snapshotDatabase()

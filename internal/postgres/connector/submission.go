@@ -64,6 +64,7 @@ type origin struct {
 	Edit      int    `json:"edit"` // its index in this request
 	Part      int64  `json:"part"`
 	Again     bool   `json:"again,omitempty"`
+	Marker    string `json:"marker,omitempty"` // if it is another request's
 }
 
 func verdictIDs(submissions []submission) (ids []string) {
@@ -90,7 +91,11 @@ func readSubmission(region, id, author string, fields []byte) submission {
 	s.RetriedBy = asText(r.RetriedBy)
 	for _, o := range r.Origins(id) {
 		part := xxhash.Sum64String(fmt.Sprint(o.FirstEdit, "/", o.Field))
-		s.Origins = append(s.Origins, origin{request.VerdictID(s.Sender, o.Request), o.Edit, int64(part), o.Again})
+		marker := ""
+		if o.Request != id {
+			marker = o.Marker(r.Stream)
+		}
+		s.Origins = append(s.Origins, origin{request.VerdictID(s.Sender, o.Request), o.Edit, int64(part), o.Again, marker})
 	}
 	s.conditional = len(request.Conditions(r.Edits)) > 0
 	var named []struct{ Type, ID string }

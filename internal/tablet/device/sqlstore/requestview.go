@@ -61,6 +61,7 @@ func (t *tx) sortRequests(name device.RecordName, held record.Record) (lacked []
 			if !marked && !t.fromBeforeRestore(name) {
 				included = append(included, r.ColumnInt64(0))
 			}
+		case marks.HaveOrigins() && marks.Preempt(t.requestNumbered(r.ColumnInt64(1))):
 		case numbers[0] >= r.ColumnInt64(1) && len(numbers) > keptMarks:
 			t.untold = append(t.untold, r.ColumnInt64(1))
 		case !held.Exists() && (marked || r.ColumnText(3) != name.Region): // a record that was created and has left must not come back
@@ -69,6 +70,13 @@ func (t *tx) sortRequests(name device.RecordName, held record.Record) (lacked []
 		}
 	}
 	return lacked, included
+}
+
+func (t *tx) requestNumbered(number int64) (asked request.Request) {
+	for r := range t.rows("SELECT put, tail FROM requests WHERE number = ?", number) {
+		asked = request.Of(r.put(0))
+	}
+	return asked
 }
 
 // parkUntold makes problems of the requests that a row may or may not include. Their verdicts take those back.
