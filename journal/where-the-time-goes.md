@@ -55,3 +55,83 @@ The node itself got 1.65 cores. The tunnels took 1.1 more at the moment that was
 
 With a sender that spaces its requests, socket workers, referrals and classes of priority, does the whole `storm-day` still collapse, and what limits it next? One machine cannot tell, since a node's slots and queues do not shrink with the scale.
 The tunnels are no part of a real server, so each server now has four cores of a machine with six. Forty-two machines play the tablets. They prepare once, and play the builds in turn.
+
+## Its answer: no longer a collapse, but an overload of minutes
+
+Three plays of one preparation, on seed 1, for 245 core-hours. Each is a single run, with all 150,000 live tablets. **The storm day still fails.** No promise broke in the regions that could be checked.
+559 tablets of play 2 failed because a build between releases had prepared their SQLite stores, which lacked a table. Play 4 had the same stores, and their changes count as never delivered.
+
+| | 1, as above | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| Build | e4627a7c | 206da30e | ed93b1cb, with longer turns for the senders and a blocking link to the workers | 8d8b33fd with both, and a hedged pull |
+| Live tablets | 60,000 | 150,000 | 150,000 | 150,000 |
+| The node's cores and memory | 4 shared, 6 GiB | Pinned to 4 of 6, 6 GiB | The same | `GOMAXPROCS=4` of 6, 7.5 GiB |
+| Cores that a survivor got at the peak | 1.65 | 2.6 to 3.1, on the one that was read | 1.7 to 2.9 | 1.8 to 3.2 |
+| Failed tablets | 54,728 | 20,864 | Stopped at 400 s | 12,276 |
+| Regions not checked in full | 1,138 | 116 | | 93 |
+| Median wait of the ordinary tablets that came from 60 to 120 s | 125 s | 33 s | | 27 s |
+| Bulk, p99 of the worst minute | Failed | 248 s | | 201 s |
+| Live changes, p99 of the worst minute | 327 s | 204 s | | 186 s |
+| The worst calm minute, p99 | 107 s | 38 s | | 6.2 s |
+| Live replies at 120 s | 30,515 | 92,262 | | 113,915 |
+| Elections | 39 | 44 | | 118 |
+| A day's write, CPU-ms | 11.1 | 9.0 | | 6.9 |
+
+The columns differ in machines and load as well as in builds, so they do not give each change's own gain.
+
+### The table for play 4
+
+The limits are as above: 0.1 s for a reconnect and 8.7 s for a live tablet, if the work fits. With 150,000 live tablets the work is about 1,050 CPU-seconds. **The nodes got about 1,050 in that minute, and not 1,780,** so at best it would just have fitted.
+
+| Those that began from 60 to 120 s | Half, s | 90% | 99% | The last |
+|---|--:|--:|--:|--:|
+| Ordinary tablets: edits acknowledged | 19 | Failed | Failed | Failed |
+| The first table is current | 22 | Failed | Failed | Failed |
+| All is current | 30 | Failed | Failed | Failed |
+| The server's time for the receipt, once let in | 1.2 | 3.8 | 6.1 | 13 |
+| The wait of those that came from 60 to 70 s, with ten servers | 0.4 | 1.4 | 4.7 | Failed |
+| New tablets: current | 104 | 181 | 212 | 251 |
+| Returning tablets: edits acknowledged | 21 | 137 | 189 | Failed |
+| Returning tablets: current | 129 | 187 | 220 | Failed |
+| Live tablets: a change's wait | 19 | 134 | 185 | Never |
+| The same in the calm minute before | 0.25 | 0.51 | 0.87 | 2.3 |
+
+| The servers' machines, % of their six cores | Programs | Kernel | Stolen | Waiting for disk | Idle | Some task waits for a core |
+|---|--:|--:|--:|--:|--:|--:|
+| All ten, from 60 to 81 s | 36 | 27 | 9 | 1 | 27 | 33 |
+| The six survivors, from 81 to 100 s | 31 | 31 | 16 | 0 | 23 | 38 |
+| The same, from 120 to 180 s | 35 | 30 | 12 | 0 | 22 | 38 |
+
+Measured from outside, five survivors used 87 to 96% of their six cores, so the idle time was not theirs to use. The sixth lost half of its time to other tenants.
+
+| One survivor's CPU from 100 to 160 s, when it led few shards | % |
+|---|--:|
+| Planning and sending live changes | 25 |
+| Handshakes, accepting and closing | 17 |
+| The gateway, tokens, growing stacks | 14 |
+| The collector | 10 |
+| Planning replies, and building snapshots | 10 |
+| Forwarding, peers' sockets, tables for peers | 11 |
+| Finding records, and deciding | 7 |
+| Raft, the log and applying | 3 |
+
+**Why the last were last.** They came after the site had gone, and were refused: a tablet dialled 4 times at the median, and 13 times at 90%. Those whose link dropped once waited 106 s at the median, and the others 3 s, though a long wait also makes a drop likelier. The hot area waited 56 s, and the rest 25.
+
+### What the plays found
+
+| Seen | Cause | Done |
+|---|---|---|
+| Play 2: a healthy node fell from 17,000 live tablets to 4,700 before the fault | A trace had 250 goroutines in the run queue, and a turn every 60 to 100 ms. A sender made 96 sends a turn, so heartbeats came late, and tablets left | A turn grows with the queue. In play 3 the same node kept 14,400 |
+| The same trace: the writers to the socket workers waited for a core 65% of the time | A socket pair holds about 200 kB, and each refill waited for a turn | One blocking call writes a batch |
+| Play 3: a node ended all 14,000 live replies as the site went | By reading, it gave up each pull of the settings after 1 s, so its trust in them lapsed. In play 2, 156 tablets last failed with that message | The pull is hedged. Five survivors of play 4 kept their tablets, but **the starved one lost them again** |
+| Plays 2 and 3: threads waited for a core 0.6 times as long as they ran | **A wrong guess:** that the tunnels sat on the pinned cores. Without the pinning the node got no more | Nothing |
+
+### What stands in the way
+
+1. **The machines.** A six-core machine gives a node 2.6 cores under this traffic. Try eight before judging the target.
+2. **A third of the CPU goes to requests that achieve nothing.** A survivor finishes 400 to 700 syncs a second, turns away 1,000 to 1,700 dials, and answers up to 1,200 more with `overloaded`. Hold a tablet that has connected, in place of refusing it.
+3. **Every hop waits for the run queue,** 15 ms at the median and over 100 ms at 90%. So the log is synced 20 to 30 times a second, and the slots fill with barriers and commits. The gates have since been narrowed, which has not been played at this size.
+4. **Leaders chase spare CPU that nobody has.** In play 4 each survivor handed over 54 to 93 times, one node led 40 of the shards and another none, and there were 118 elections. In play 3 the one node that was read kept 17 to 20. The cause of the difference is not traced.
+5. **A lapse of trust ends every live reply.** Pausing them would keep the promise about revocations, without the herd.
+6. **Bulk takes more than what is left.** From 60 to 81 s a node sent 800 to 1,500 snapshots a second, while it turned ordinary tablets away.
+7. **Live changes** are still a quarter of the CPU, and their packets cost as much again in the kernel and the tunnels, by estimate.
