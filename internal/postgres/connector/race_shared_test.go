@@ -3,6 +3,7 @@ package connector
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,6 +38,12 @@ type sharedTablet struct {
 	r      *race
 	user   atomic.Value
 	orders map[int]form
+	edits  map[int][]pastEdit // by order
+}
+
+type pastEdit struct {
+	user     string
+	replaced form
 }
 
 type form struct {
@@ -44,11 +51,15 @@ type form struct {
 	hours         int
 }
 
+func (f form) fields() client.Fields {
+	return client.Fields{"status": f.status, "phone": f.phone, "hours": f.hours}
+}
+
 var sharers = []string{"early-shift", "late-shift"}
 
 func (r *race) sharedTablet() *sharedTablet {
 	r.sql(formsFunction)
-	a, configs := &sharedTablet{r: r, orders: map[int]form{}}, map[any]client.Config{}
+	a, configs := &sharedTablet{r: r, orders: map[int]form{}, edits: map[int][]pastEdit{}}, map[any]client.Config{}
 	for _, user := range sharers {
 		configs[user] = client.Config{Token: client.FixedToken(r.token(auth.Claims{Device: "truck", User: user, Read: []string{"east/*"}, Write: mayAsk}))}
 	}
@@ -97,13 +108,73 @@ func (a *sharedTablet) step(ctx context.Context, random *rand.Rand) error {
 	case choice < 3:
 		return a.sync(ctx)
 	case choice < 6 && exists:
+		a.edits[id] = append(a.edits[id], pastEdit{a.user.Load().(string), f})
 		f.hours++
 		a.orders[id] = f
 		return a.Apply(client.Add(orderIn("east", id), client.Fields{"hours": 1}))
 	}
-	f = form{[]string{"open", "onsite"}[random.IntN(2)], fmt.Sprint(random.IntN(3)), random.IntN(3)}
-	a.orders[id] = f
-	return a.Apply(client.Put(orderIn("east", id), client.Fields{"status": f.status, "phone": f.phone, "hours": f.hours}))
+	if exists {
+		a.edits[id] = append(a.edits[id], pastEdit{a.user.Load().(string), f})
+	}
+	a.orders[id] = form{[]string{"open", "onsite"}[random.IntN(2)], fmt.Sprint(random.IntN(3)), random.IntN(3)}
+	put := client.Put(orderIn("east", id), a.orders[id].fields())
+	if err := a.Apply(put); err != nil {
+		return err
+	}
+	return a.insist(id, put, f)
+}
+
+// insist follows a put that names no record. If that would set back another user's change, the library keeps the newer value and asks.
+// The put must then have applied but for such fields, and the user saves it again.
+func (a *sharedTablet) insist(id int, put client.Edit, before form) error {
+	problems, err := a.Problems()
+	if err != nil || len(problems) == 0 {
+		return err
+	}
+	if len(problems) > 1 || problems[0].Code != "kept_server" || len(problems[0].Lost) == 0 {
+		return fmt.Errorf("order %d has the problems %+v", id, problems)
+	}
+	order, err := a.Get(a.r.t.Context(), orderIn("east", id))
+	if err != nil {
+		return err
+	}
+	for name, want := range a.orders[id].fields() {
+		if lost, kept := problems[0].Lost[name]; kept {
+			if !a.maySetBack(id, name, want) || !sameJSON(lost, want) {
+				return fmt.Errorf("order %d kept its %s from %v, with %+v, after %v", id, name, want, problems[0], a.edits[id])
+			}
+			want = before.fields()[name]
+		}
+		if !sameJSON(order.Fields[name], want) {
+			return fmt.Errorf("order %d shows the %s %s for %v", id, name, order.Fields[name], want)
+		}
+	}
+	return a.Resolve(problems[0].ID, put.From(order))
+}
+
+// maySetBack reports whether a field had a value before the other user changed that field, or may have had: the library remembers only some.
+func (a *sharedTablet) maySetBack(id int, field string, value any) bool {
+	const remembered = 8
+	edits, changes := a.edits[id], 0
+	var had, byOther bool
+	for i, e := range edits[:max(len(edits)-1, 0)] { // the last is the put itself
+		was := e.replaced.fields()[field]
+		if was == edits[i+1].replaced.fields()[field] {
+			continue
+		}
+		other := e.user != a.user.Load()
+		changes, had, byOther = changes+1, had || was == value, byOther || other
+		if had && other {
+			return true
+		}
+	}
+	return changes > remembered && byOther
+}
+
+func sameJSON(a, b any) bool {
+	first, errFirst := json.Marshal(a)
+	second, errSecond := json.Marshal(b)
+	return errFirst == nil && errSecond == nil && string(first) == string(second)
 }
 
 // lines returns the orders as site.held should.
