@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,13 +35,12 @@ func (r *race) withBulk() *race {
 	r.sql(`INSERT INTO work_order (id, district, crew) SELECT n, 'east', 'a' FROM generate_series(100000, 106000) n;
 INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 	var worker sync.WaitGroup
-	committed := 0
-	r.t.Cleanup(func() {
-		worker.Wait()
-		if committed < 5 {
-			r.t.Errorf("only %d large transactions have committed", committed)
-		}
-	})
+	r.t.Cleanup(worker.Wait)
+	var committed atomic.Int64
+	r.awaitWork = func(share float64) {
+		const least = 5
+		r.eventually("large transactions", func() bool { return float64(committed.Load()) >= least*share })
+	}
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	worker.Go(func() {
 		passed := slices.Repeat([]string{"0/0"}, 10) // where the last ones have ended
@@ -57,7 +57,7 @@ INSERT INTO step SELECT n, 100000, 's' FROM generate_series(100000, 111000) n`)
 			if conn.QueryRow(ctx, due, passed[0]).Scan(&room) != nil || room { // as without a slot
 				r.working.RLock()
 				if _, err := conn.Exec(context.WithoutCancel(ctx), fill.Replace(script)); err == nil {
-					committed++
+					committed.Add(1)
 				}
 				r.working.RUnlock()
 				passed = append(passed[1:], passed[9])

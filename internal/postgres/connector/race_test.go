@@ -43,6 +43,8 @@ type race struct {
 	asked map[string][]int    // by sender, the order of each request. Each adds an hour
 	turns []string            // of the requests so far, as of the last check
 	seen  map[string]sighting // each state of an order that a technician has downloaded
+
+	awaitWork func(share float64) // if set, holds up a fault until that share of some work has been done
 }
 
 type sighting struct {
@@ -91,7 +93,10 @@ func (r *race) play(seed uint64, faults []fault) {
 		workers.Go(func() { r.shared.work(ctx, rand.New(rand.NewPCG(seed, 31))) })
 	}
 	r.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	for _, f := range faults {
+	for i, f := range faults {
+		if r.awaitWork != nil {
+			r.awaitWork(float64(i+1) / float64(len(faults)))
+		}
 		r.pause()
 		r.t.Log(f.name)
 		f.do()
