@@ -135,3 +135,8 @@ Measured from outside, five survivors used 87 to 96% of their six cores, so the 
 5. **A lapse of trust ends every live reply.** Pausing them would keep the promise about revocations, without the herd.
 6. **Bulk takes more than what is left.** From 60 to 81 s a node sent 800 to 1,500 snapshots a second, while it turned ordinary tablets away.
 7. **Live changes** are still a quarter of the CPU, and their packets cost as much again in the kernel and the tunnels, by estimate.
+
+## The third question
+
+Does the connected fleet alone hold? `connected-day` failed at 0.6.0, and has not been played at its size since. It needs 210,000 sockets on each side and 60 GB of disk, so one machine cannot tell.
+It also shows what a silent site costs when nothing else is overloaded, which the storm day hides. Each server is pinned to four cores of a machine with eight, so that the tunnels have the others. Twenty-four machines play the tablets.
