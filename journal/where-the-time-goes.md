@@ -140,3 +140,7 @@ Measured from outside, five survivors used 87 to 96% of their six cores, so the 
 
 Does the connected fleet alone hold? `connected-day` failed at 0.6.0, and has not been played at its size since. It needs 210,000 sockets on each side and 60 GB of disk, so one machine cannot tell.
 It also shows what a silent site costs when nothing else is overloaded, which the storm day hides. Each server is pinned to four cores of a machine with eight, so that the tunnels have the others. Twenty-four machines play the tablets.
+
+## The fourth question
+
+Was it the machines? And what do a waiting room, paused live replies and steady leaders gain? One preparation of `storm-day` is played twice on servers with four real cores: with d97795aa, and with those changes.
