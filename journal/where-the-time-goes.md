@@ -141,6 +141,22 @@ Measured from outside, five survivors used 87 to 96% of their six cores, so the 
 Does the connected fleet alone hold? `connected-day` failed at 0.6.0, and has not been played at its size since. It needs 210,000 sockets on each side and 60 GB of disk, so one machine cannot tell.
 It also shows what a silent site costs when nothing else is overloaded, which the storm day hides. Each server is pinned to four cores of a machine with eight, so that the tunnels have the others. Twenty-four machines play the tablets.
 
+## Its answer: it holds
+
+One run of d97795aa on seed 2, for 84 core-hours. Every region was checked, and no promise broke.
+
+| p99 wait, s | Reconnects | Changes | Dispatches | Calls | Elections |
+|---|--:|--:|--:|--:|--:|
+| The worst calm minute before the fault | 0.86 | 0.66 | 0.48 | 0.73 | 0 |
+| The minute in which the site goes | 8.5 | 10.3 | 9.8 | 7.4 | 28 |
+| The worst other minute without it | 0.81 | 1.4 | 0.66 | 0.97 | 0 |
+| The worst calm minute after its return | 0.43 | 1.4 | 1.5 | 1.2 | 1 |
+
+The limit of the second row is the 8.7 s in which a tablet notices. 57,000 tablets moved within ten seconds, and a survivor used under two of its cores. A live tablet took 36 kB, and an idle one carried 39 kB an hour.
+
+**The run still counts as failed,** for 87 tablets that "ended behind". They had been up to date for 100 s after the window. The simulator then stopped the fleet one tablet at a time, and judged each when its turn came.
+One server, whose machine lost half of its time to other tenants, was late with heartbeats while its 15,000 tablets hung up, and the 87 were on their way to another. The simulator now takes every tablet's state at one instant.
+
 ## The fourth question
 
 Was it the machines? And what do a waiting room, paused live replies and steady leaders gain? One preparation of `storm-day` is played twice on servers with four real cores: with d97795aa, and with those changes.
