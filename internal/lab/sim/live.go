@@ -44,7 +44,7 @@ func (w *window) drainLive(ctx context.Context) error {
 		return err
 	}
 	w.logf("waiting for the last changes to reach the live tablets")
-	return w.hosts.AwaitQuiet(ctx)
+	return w.thenMeet(ctx, w.hosts.AwaitQuiet(ctx)) // so that the run ends at one instant for all
 }
 
 // stopLive ends the live tablets, and adds them to the record.

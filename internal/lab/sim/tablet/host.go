@@ -153,6 +153,14 @@ func (h *Host) AwaitQuiet(None, *None) error {
 	return context.Cause(h.ctx)
 }
 
+// Halt ends all live tablets at one instant. Stopping them one by one takes seconds, in which the rest would run beside a fleet that hangs up.
+func (h *Host) Halt(None, *None) error {
+	for _, l := range h.all() {
+		l.halt()
+	}
+	return context.Cause(h.ctx)
+}
+
 // Stop ends a live tablet.
 func (h *Host) Stop(index int, outcome *Outcome) error {
 	h.mu.Lock()

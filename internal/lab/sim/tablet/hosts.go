@@ -223,6 +223,9 @@ func (h *Hosts) Usage() (total usage.Usage, processes int) {
 
 // Stop ends the live tablets. collect is called concurrently.
 func (h *Hosts) Stop(ctx context.Context, collect func(*Outcome)) error {
+	if err := h.callEach(ctx, "Halt", None{}); err != nil {
+		return err
+	}
 	return h.each(func(p *host) error {
 		var group errgroup.Group
 		group.SetLimit(runtime.GOMAXPROCS(0))

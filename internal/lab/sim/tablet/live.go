@@ -37,6 +37,9 @@ type Live struct {
 	witness     *audit.Witness
 	lastFailure error
 
+	halting sync.Once
+	last    LiveState // when it halted
+
 	mu     sync.Mutex // guards the rest
 	zero   time.Time
 	result report.Tablet
@@ -231,11 +234,19 @@ func (l *Live) behind(unanswered int) error {
 	return fmt.Errorf("it ended behind the servers, with %d edits unanswered (last failure: %v)", unanswered, l.lastFailure) //nolint:errorlint // it may be nil
 }
 
-// Stop ends the tablet, which has failed unless its edits are answered and it is up to date.
+// halt ends the tablet's part in the run, and returns how far it was then. It may be called again.
+func (l *Live) halt() LiveState {
+	l.halting.Do(func() {
+		l.last = l.State()
+		l.note(func(time.Duration) { l.idle.settle(l.link.Carried()) })
+		l.stop()
+	})
+	return l.last
+}
+
+// Stop ends the tablet, which has failed unless its edits were answered and it was up to date when it halted.
 func (l *Live) Stop() Outcome {
-	state := l.State()
-	l.note(func(time.Duration) { l.idle.settle(l.link.Carried()) })
-	l.stop()
+	state := l.halt()
 	l.running.Wait()
 	l.link.Close()
 	var err error
