@@ -17,16 +17,20 @@ type idleMeter struct {
 	lastRead time.Time
 
 	// These are of the latest burst.
-	silence time.Duration // before it
-	carried int64         // by the link before it
+	began   time.Time
+	carried int64 // by the link before it
 	idle    bool
+
+	wasIdle  bool // the burst before that
+	lastBeat time.Time
+	period   time.Duration // the latest between two heartbeats in a row
 }
 
 // read takes the link's count of bytes from before the read.
 func (m *idleMeter) read(now time.Time, carried int64, upToDate bool) {
-	if silence := now.Sub(m.lastRead); silence > burstGap {
+	if now.Sub(m.lastRead) > burstGap {
 		m.settle(carried)
-		m.silence, m.carried, m.idle = silence, carried, upToDate
+		m.began, m.carried, m.idle = now, carried, upToDate
 	}
 	m.lastRead = now
 }
@@ -34,14 +38,22 @@ func (m *idleMeter) read(now time.Time, carried int64, upToDate bool) {
 // busy says that the tablet has committed a change, saved a call or lost its connection.
 func (m *idleMeter) busy() { m.idle = false }
 
-// settle ends the latest burst.
+// settle ends the latest burst. A heartbeat's period runs from the one before. Across a change it counts only if it is short,
+// so that changes which put heartbeats off cannot lengthen the mean.
 func (m *idleMeter) settle(carried int64) {
 	if m.idle {
-		m.total.Heartbeats++
-		m.total.Time += m.silence
-		m.total.Bytes += carried - m.carried
+		gap := m.began.Sub(m.lastBeat)
+		if m.wasIdle {
+			m.period = gap
+		}
+		if gap <= m.period {
+			m.total.Heartbeats++
+			m.total.Time += gap
+			m.total.Bytes += carried - m.carried
+		}
+		m.lastBeat = m.began
 	}
-	m.idle = false
+	m.wasIdle, m.idle = m.idle, false
 }
 
 // watchedConn tells of each read that brings bytes.
