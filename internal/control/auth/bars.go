@@ -49,8 +49,7 @@ func (g *Grant) Names() []string { return append(g.userNames(), g.Device) }
 
 // userNames returns all that an operator may call the token's user. Entra ID's portal shows "oid", and never "sub".
 func (g *Grant) userNames() []string {
-	oid, _ := g.Claims["oid"].(string)
-	return slices.Compact([]string{g.UserID, g.Subject, g.User, cmp.Or(oid, g.User)})
+	return slices.Compact([]string{g.UserID, g.Subject, g.User, cmp.Or(g.oid, g.User)})
 }
 
 // revocation is an ErrRevoked that says whose.

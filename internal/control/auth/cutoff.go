@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 )
 
 // A cutoff ends the tokens that were issued to a device or a user before some moment. It is stored as the revocation of a name
@@ -58,8 +56,7 @@ func (c Cutoffs) check(g *Grant) error {
 		return nil
 	}
 	cutoff := c.Latest(append(g.userNames(), g.Device)...)
-	issued, _ := jwt.MapClaims(g.Claims).GetIssuedAt() // nil if it is no number
-	if cutoff.IsZero() || issued != nil && !issued.Before(cutoff) {
+	if cutoff.IsZero() || g.issued != nil && !g.issued.Before(cutoff) {
 		return nil
 	}
 	return fmt.Errorf("%w: the operator has ended those that were issued before %s", ErrExpired, cutoff.Format(time.RFC3339))

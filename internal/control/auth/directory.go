@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
@@ -106,8 +104,8 @@ func sightingsIn(g *Grant, withProvider bool, now time.Time) []Sighting {
 		return sightings
 	}
 	issued, names := now.Truncate(undatedStep), len(sightings)
-	if at, _ := jwt.MapClaims(g.Claims).GetIssuedAt(); at != nil && at.Before(now) { // nil if it is no number
-		issued = at.Time
+	if g.issued != nil && g.issued.Before(now) {
+		issued = g.issued.Time
 	}
 	for _, name := range g.userNames() {
 		if name != g.UserID {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
@@ -53,7 +55,9 @@ func (m *Mapping) grant(body map[string]any) (*Grant, error) {
 		return nil, err
 	}
 	var readErr, writeErr error
-	g := &Grant{Subject: subject, UserID: wire.UserID(body), User: user, Device: device, Claims: body, ReadScopes: read, WriteScopes: write}
+	g := &Grant{Subject: subject, UserID: wire.UserID(body), User: user, Device: device, ReadScopes: read, WriteScopes: write}
+	g.oid, _ = body["oid"].(string)
+	g.issued, _ = jwt.MapClaims(body).GetIssuedAt()
 	g.read, readErr = scopes.Parse(read)
 	g.write, writeErr = scopes.Parse(write)
 	encoded, err := json.Marshal(body)

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -98,11 +99,17 @@ func (g *Grant) Operates() (admin bool, _ error) {
 	if g.signer.provider == nil || g.signer.provider.config.Operators == nil {
 		return false, errors.New("this is a device's token, and not an operator's")
 	}
+	var claims map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(g.ClaimsJSON))
+	decoder.UseNumber() // as the token's parser does
+	if err := decoder.Decode(&claims); err != nil {
+		return false, err
+	}
 	config := &g.signer.provider.config
-	if !slices.ContainsFunc(clientClaims, func(claim string) bool { return g.Claims[claim] == config.Operators.Client }) {
+	if !slices.ContainsFunc(clientClaims, func(claim string) bool { return claims[claim] == config.Operators.Client }) {
 		return false, fmt.Errorf("this token was not issued to the operators' client, %s", config.Operators.Client)
 	}
-	held, err := config.rules().RolesIn(g.Claims)
+	held, err := config.rules().RolesIn(claims)
 	holds := func(roles []string) bool {
 		return slices.ContainsFunc(roles, func(role string) bool { return slices.Contains(held, role) })
 	}

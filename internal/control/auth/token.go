@@ -99,14 +99,14 @@ type Grant struct {
 	Expires time.Time
 	// Surrender means that the device may only hand in its unsent work for review. It reads and writes nothing.
 	Surrender bool
-	// Claims is the token's whole body. It must not be changed.
-	Claims map[string]any
-	// ClaimsJSON is the same, encoded.
+	// ClaimsJSON is the token's whole body. A live reply keeps its grant for hours, and decoded it would take eight times the memory.
 	ClaimsJSON []byte
 	// ReadScopes and WriteScopes include those of its roles.
 	ReadScopes, WriteScopes []string
 
 	read, write scopes.Set
+	oid         string
+	issued      *jwt.NumericDate // nil if "iat" is no number
 	signer      signer
 	signIn      *Grant // see Claims.SignIn
 	time        Bounds // its verifier's

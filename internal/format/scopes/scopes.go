@@ -25,13 +25,18 @@ type Set []scope
 
 // Parse reads scopes, in which * stands for any text.
 func Parse(texts []string) (Set, error) {
-	scopes := make(Set, len(texts))
+	scopes, pieces := make(Set, len(texts)), make([]string, 0, 3*len(texts))
+	split := func(name string) pattern { // into one allocation, if that has room
+		before := len(pieces)
+		pieces = slices.AppendSeq(pieces, strings.SplitSeq(name, "*"))
+		return slices.Clip(pieces[before:])
+	}
 	for i, text := range texts {
 		region, typ, _ := strings.Cut(text, "/")
 		if region == "" || typ == "" || strings.Contains(typ, "/") {
 			return nil, fmt.Errorf("scope %q is not region/type (write a / inside a name as %%2F)", text)
 		}
-		scopes[i] = scope{strings.Split(region, "*"), strings.Split(typ, "*")}
+		scopes[i] = scope{split(region), split(typ)}
 		if !scopes[i].region.unescape() || !scopes[i].typ.unescape() {
 			return nil, fmt.Errorf("scope %q has a bad escape (write a %% inside a name as %%25)", text)
 		}
