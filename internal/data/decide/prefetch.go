@@ -103,6 +103,7 @@ func (p *prefetcher) upload(u *Upload) bool {
 		}
 		found, err := p.shard.Find(t, g, key, u.arena)
 		if err != nil || !found.Exists() {
+			u.prepared[i].hint = "" // or the decider would look there again, before it asks where the record is
 			continue
 		}
 		p.room -= found.Size()
