@@ -89,7 +89,7 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	if err != nil {
 		return err
 	}
-	if err := r.catchUp(ctx, call); err != nil {
+	if err := r.catchUp(ctx, replica.ShardID(call.Shard), call.Applied); err != nil {
 		return err
 	}
 	ticket := r.budgets.ForPeer(call.OnlyChanges)
@@ -122,13 +122,12 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	return out.Flush()
 }
 
-// catchUp makes this node's replica current enough for a peer's call.
-func (r *Router) catchUp(ctx context.Context, call *pb.TablesCall) error {
-	id := replica.ShardID(call.Shard)
-	if call.Applied == 0 {
+// catchUp makes this node's replica reach a Raft index, or pass a barrier if that is 0.
+func (r *Router) catchUp(ctx context.Context, id replica.ShardID, applied uint64) error {
+	if applied == 0 {
 		return r.barrier(ctx, id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	return r.host.WaitApplied(ctx, id, call.Applied)
+	return r.host.WaitApplied(ctx, id, applied)
 }

@@ -110,6 +110,7 @@ func New(config Config) *Router {
 	r.registerMoves()
 	r.replies = r.newReplyCache(config.Memory, config.Metrics)
 	r.transport.HandleStream(tablesMethod, r.serveTablesToPeer)
+	r.transport.Handle(shortTablesMethod, r.serveTablesInOneCall)
 	return r
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/data/planner"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -74,11 +75,18 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool, 
 				answer, err = r.plan(ctx, call)
 			}
 		default:
-			answer, err = r.askPeer(ctx, node, call)
+			answer, err = r.fromPeer(ctx, node, call)
 		}
 		return err != nil && err != errNoLargeStream && !r.host.CutOff(id), err
 	})
 	return answer, err
+}
+
+func (r *Router) fromPeer(ctx context.Context, node peer.NodeID, call *pb.TablesCall) (*peerAnswer, error) {
+	if answer, err := r.askPeerInOneCall(ctx, node, call); answer != nil || err != nil {
+		return answer, err
+	}
+	return r.askPeer(ctx, node, call)
 }
 
 // fromReplica answers from this node's current replica, unless a peer has the snapshot that this node lacks.
