@@ -51,8 +51,8 @@ func (p *player) cloneMayPark(c *call) bool {
 			return true
 		}
 	}
-	for n := range (c.after & p.tablet.parked).each() { // "behind a parked create with IfNew"
-		if c.sharesID(p.model.calls[n], func(e *edit) bool { return e.mustBeNew }) {
+	for n := range (c.after & p.tablet.parked).each() { // "behind a parked move or create"
+		if c.sharesID(p.model.calls[n], func(e *edit) bool { return e.mustBeNew || e.creates() || e.op == client.OpMove }) {
 			return true
 		}
 	}
