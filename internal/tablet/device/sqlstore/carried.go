@@ -70,7 +70,7 @@ func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
 			continue
 		}
 		for _, sum := range s[field] {
-			if !named[sum.mark] && sum.number < f.number && f.saw(sum.removal) {
+			if !named[sum.mark] && sum.number < f.number && (sum.saved || f.saw(sum.removal)) {
 				carried, named[sum.mark] = append(carried, &pb.Carried{Field: field, Mark: sum.mark}), true
 			}
 		}
@@ -78,7 +78,7 @@ func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
 	return carried
 }
 
-// sumsSoFar is a record's sums after its edits up to a number. Those that are still queued may yet fail.
+// sumsSoFar is a record's sums after its edits up to a number. Those that are still queued may yet fail, and a restore may undo the saved ones.
 type sumsSoFar struct {
 	failedSums
 	through int64
@@ -89,24 +89,16 @@ type sumsSoFar struct {
 func (v *verdicts) noteSums(r removal) {
 	id := [2]string{r.Type, r.Id}
 	if v.sums[id] == nil {
-		v.sums[id] = &sumsSoFar{failedSums: failedSums{}}
+		v.sums[id] = &sumsSoFar{failedSums: v.sumsSavedElsewhere(r)}
 	}
 	sums, made := v.sums[id], r.made()
-	take := func(r removal) {
-		if len(sums.failedSums) > 0 {
-			sums.pass(v.effectOf(r.editRow))
-		}
-		if r.accumulates() && !r.parked {
-			sums.add(r)
-		}
-	}
 	if r.number > sums.through {
-		for _, e := range v.historyWhere(r.name(), isShown+" AND number > ? AND number < ? AND "+isUnanswered, sums.through, r.number).rows {
+		for _, e := range v.historyWhere(r.name(), "number > ? AND number < ?", sums.through, r.number).rows {
 			if e.Region == r.Region || e.origin == r.home() { // it may have followed the record ahead of this one
-				take(removal{editRow: e})
+				v.takeSums(sums.failedSums, removal{editRow: e})
 			}
 		}
-		take(r)
+		v.takeSums(sums.failedSums, r)
 		sums.through = r.number
 	}
 	if made.Op != pb.Edit_PUT {
@@ -117,6 +109,31 @@ func (v *verdicts) noteSums(r removal) {
 		carried = sums.carriedBy(follower{heir{editRow: r.editRow, seen: v.loadBase(r.base)}, r.Edit.Edit, v.effectOf(r.editRow)})
 	}
 	made.Carries = slices.Concat(r.Carries, carried)
+}
+
+func (t *tx) takeSums(sums failedSums, r removal) {
+	if len(sums) > 0 {
+		sums.pass(t.effectOf(r.editRow))
+	}
+	if r.accumulates() && !r.parked {
+		sums.add(r)
+	}
+}
+
+// sumsSavedElsewhere returns those that a record may have brought from other regions. A namesake's do no harm: a mark counts only
+// against a retry that is made on this record.
+func (t *tx) sumsSavedElsewhere(r removal) failedSums {
+	all := failedSums{}
+	for _, region := range t.editedIn(r.name())[1:] {
+		sums := failedSums{}
+		for _, e := range t.edits(ofRecord+" AND number < ? AND NOT "+isUnanswered, in(r.name(), region), r.number) {
+			t.takeSums(sums, removal{editRow: e})
+		}
+		for field, parts := range sums {
+			all[field] = append(all[field], parts...)
+		}
+	}
+	return all
 }
 
 // carriedInCall has the marks of the sums that a new call's puts set. The leader looks only for those of earlier calls.

@@ -103,14 +103,18 @@ func (v *verdicts) abortFrozenPuts(name device.RecordName, failed int64) {
 	}
 }
 
+// ofNamesakes is true of the problems with a type and id, in any region. It steps from region to region in their index.
+const ofNamesakes = `region IN (WITH RECURSIVE regions(name) AS (SELECT '' UNION ALL
+	SELECT (SELECT min(region) FROM problems WHERE region > name) FROM regions WHERE name IS NOT NULL) SELECT name FROM regions) AND type = ? AND id = ?`
+
 // undo takes one edit out of what the later ones expect.
 func (v *verdicts) undo(r removal, heirs []*heir) {
 	undone, placed, deleted := v.changes(r.editRow), r.Place != nil && r.SeenPlace != nil && !r.parked, r.Op == pb.Edit_DELETE && !r.parked
 	if deleted && v.foundNothing(r) {
 		return
 	}
-	if r.accumulates() { // no put may take over a sum that a parked add has grown too
-		for _, p := range v.problemsWhere(ofRecord+" AND (parked OR instr(outcome, ?))", r.name(), []byte(record.CodeRepeated)) {
+	if r.accumulates() { // no put may take over a sum that a parked add has grown too, in whichever region that is listed
+		for _, p := range v.problemsWhere(ofNamesakes+" AND (parked OR instr(outcome, ?))", r.Type, r.Id, []byte(record.CodeRepeated)) {
 			maps.DeleteFunc(undone, func(name string, _ change) bool { return p.Edit.accumulates() && fieldOf(p.Edit.Edit, name) != nil })
 		}
 	}

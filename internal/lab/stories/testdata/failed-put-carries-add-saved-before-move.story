@@ -1,0 +1,12 @@
+add x n=100
+backup 1
+sync
+office move x B
+sync
+put x a=v1; create z bad=1
+sync
+restore 1
+office delete x
+sync
+retry 1
+retry 1
