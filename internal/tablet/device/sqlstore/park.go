@@ -21,7 +21,7 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {
 				shared := v.lastShared()
-				if e.Op == pb.Edit_PUT && e.RequireHash != nil { // if it has failed, the record that has the id is another
+				if e.takesID() { // no receipt will tell whether the record that has the id is this one
 					shared = v.lastEdit()
 				}
 				for _, name := range e.names() {
@@ -37,6 +37,11 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 		dependents = slices.Compact(dependents)
 		rows, dependents = v.callRows(dependents[0]), dependents[1:]
 	}
+}
+
+// takesID reports whether an edit is to bring its record to a name, by a move or as a create.
+func (e *editRow) takesID() bool {
+	return e.Op == pb.Edit_MOVE || e.Op == pb.Edit_PUT && (e.SeenPlace == nil || e.RequireHash != nil)
 }
 
 // contest notes the adds that have applied without a receipt, and parks those of which that cannot be known.
