@@ -12,8 +12,9 @@ import (
 // That goes when a group has its key again, when no edit waits for it here, or when the table is forbidden.
 
 // waitedFor is true of a row of "stored" whose record has such an edit, and is not known to have moved. A request follows its row to any region.
-const waitedFor = `(EXISTS (SELECT 1 FROM edits e INDEXED BY edits_by_id WHERE (e.region, e.type, e.id) = (stored.region, stored.type, stored.id)
-		AND ` + isUnanswered + ` AND goes_to IS NULL)
+// A create and the edits behind it need no row, and would show merged with one that may have been deleted.
+const waitedFor = `(EXISTS (SELECT 1 FROM edits WHERE NOT (op = 0 AND decides) AND number = (SELECT min(number) FROM edits e INDEXED BY edits_by_id
+		WHERE (e.region, e.type, e.id) = (stored.region, stored.type, stored.id) AND ` + isUnanswered + ` AND goes_to IS NULL))
 	OR EXISTS (SELECT 1 FROM edits e INDEXED BY edits_going WHERE (goes_to, e.type, e.id) = (stored.region, stored.type, stored.id) AND goes_to IS NOT NULL AND ` + isUnanswered + `)
 	OR EXISTS (SELECT 1 FROM requested e INDEXED BY requested_shown JOIN requests r ON r.number = request
 		WHERE e.shown AND (e.type, e.id) = (stored.type, stored.id) AND NOT saved))`

@@ -260,7 +260,8 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 		// So is the record of a move that a restore has undone, once its source has it again.
 		source := leaving[e.number]
 		begun[v] = begun[v] || !e.saved && source.exists()
-		held := v.holds(e) || len(v.copies) == 0 && (!begun[v] || e.saved && !v.exists()) && h.heldWithoutRow(e) && !h.standsInForRow(e)
+		ended := e.saved && !v.exists() && (h.lost == 0 || v.endedBy != e.call) // a call that is laid again shows whole
+		held := v.holds(e) || len(v.copies) == 0 && (!begun[v] || ended) && h.heldWithoutRow(e) && !h.standsInForRow(e)
 		if v.last {
 			held = v.hasReached(e)
 		}

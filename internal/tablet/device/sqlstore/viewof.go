@@ -190,6 +190,9 @@ func (o overlay) sourceOf(move *editRow, v *view) view {
 	if other == nil || other == v || other == o.views[move.MovedTo] || !other.exists() || move.saved || v.exists() && !v.outdatedBy(other) {
 		return *v
 	}
+	if v.exists() && slices.ContainsFunc(v.laid, func(e *editRow) bool { return !e.saved && e.Op != pb.Edit_MOVE }) { // no other row shows those
+		return *v
+	}
 	if !v.exists() && other.layer == layerPending { // its author's view serves until those have their outcomes
 		return *v
 	}
