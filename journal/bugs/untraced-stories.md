@@ -82,19 +82,44 @@ All but one of the others were then shrunk and read. Each fix has a story.
 
 After those fixes, 1,000 fresh seeds with every ingredient all passed: 250 each from 540,020,000, 540,022,000, 540,024,000 and 540,026,000. That is too few to show a better rate: at one in 400, such a batch passes once in twelve.
 
-## The older seeds, played again
+## The older seeds, sorted
 
-At e91e710d, 29 of the open seeds from before the forms still failed. **They are not all needless conflicts,** so the issue keeps its rank. Ten were shrunk and read, and none of those was fixed.
+At d97795aa, 29 of the open seeds from before the forms still failed. 23 were shrunk. The shrinker ran out of time on the other six, of which four were read whole. Eleven now pass, and each cause has a story.
 
-| Seed | What happens |
-|---|---|
-| 9206395 | A put fails, with a saved append in its list. A restore then parks the append, and the office deletes the record. The retries of both show the item twice. The put never learned that it carries the append |
-| 9204677 | A retried create shows merged with the old row of its deleted record, which lies outside the needs |
-| 9100169, 9201921 | After a restore, or behind a clone's parked move, an edit reaches another record that has taken its id. Both met `removed`, and so changed nothing |
-| 9112235 | A clone's put counts as saved on the record that has moved in, though the create beneath it is parked |
-| 9016622 | An append behind failed edits applies to a field that others have removed, with no conflict |
-| 9204111 | On a clone, the invariant finds a row that is not drawn as its waiting add leaves it |
-| 9206893 | A sync ends with an old row that shows an edit as `saved` |
-| 8069996, 8032010 | A doomed edit shows on its record's old row, or a waiting one is missing from a namesake. The model may be too narrow |
+| Seeds | What happened | Fix |
+|---|---|---|
+| 9206395 | The retries of a failed put and of an append that a restore had parked showed its item twice | [A failed put names saved adds too](retried-put-hides-add-that-it-has.md#after-a-restore) |
+| 9101001 | A put repeated a parked add, which was listed in the region that its record had left | It looks in every region |
+| 9201921, 9112235, 8069996, 8146311 | A clone's edit behind a parked move or create reached another record, showed on the old row, or waited | [It is parked](edit-behind-parked-move-reaches-stranger.md#the-second-fix) |
+| 9204677 | A create showed merged with the row of a deleted record, which was kept for it outside the needs | No row is kept for a create |
+| 8111679 | After a restore, an absent user's call showed its delete without its create | A call that is laid again shows whole |
+| 8104580 | A pending move took its record from a later row, and so hid a create that waited on the earlier one | It takes the row that has waiting edits |
+| 8033347, 8130733 | A pending record was misshown, and a call waited. Neither was read | They pass with the fixes above |
 
-Not shrunk: 7000548 8013005 8033347 8104580 8111679 9009079. The other 13 are needless conflicts, failures or waits.
+One of the other 18 is [a wrong answer](#a-new-record-after-a-restore). The rest lose no value and show no wrong one, by a model's reading of their stories.
+
+| Seeds | What happens | Why nothing is lost or wrong |
+|---|---|---|
+| 1302655, 9112711, 8136444 | A put behind a failed edit meets `overwrote` | It applies, and the conflict holds the other value |
+| 8130398, 8138243, 8144637, 8146886, 9202923, 9205294 | A call is `aborted`, `deleted` or `repeated` needlessly, in all but one on a clone | It is a problem with its content |
+| 8109332 | A clone's call waits for another user | It stays queued and in view |
+| 8013005 | A clone's aborted call is not listed for the office. The cause was not traced | It is a problem on the tablet |
+| 9016622 | An append meets no `removed`, since it was sent beside the tablet's own put that was to remove the field | Its author had seen the old list go. The office's removal stands, and the item is saved |
+| 7000548 | A delete applies, where the model wants `changed` | Its record was made by the tablet's own create, which its author saw |
+| 9009079 | The model wants an add on a namesake | The server has each of the 22 calls where it was made, or it has failed |
+| 8032010 | The model wants a patch on a namesake that the tablet has created | The patch's record is between two tables of a sync, and shows in neither |
+| 9206893 | A sync ends with a row that is `saved` | Its values are right. The record has left during the sync, and the edit's download has not come |
+| 9204111 | The store's invariant, which only tests check, fails on a clone | An add is put in doubt just before a download, and its row is not drawn again. That row is right, and drawing it would hide the add |
+
+The model was not widened for any of these.
+
+**Tried.** Parking every call behind a parked condition too would delete the suspects of `park.go`, but for one use. It parks edits that two tests require a restored store to save, and it ends no wrong answer.
+For 9016622, the append was given the claim of its first draft. That changed nothing, since it is not drafted again.
+
+### A new record after a restore
+
+Seed 9100169. A restore loses a record's arrival in a region, and the office then creates one with that id there. A tablet's edit of the first applies to the second.
+
+The server takes that for the office repeating a lost write, which is why a restore holds the tablets until it has. Nothing tells a repeated create from an id that is used anew. The model allows it too, and objects to this seed only because its record had left the region once before.
+
+**What is left to try.** In `decide/lostsight.go`, park whenever `created > e.SeenIn`. The promises allow that, and tablets' own creates are not affected. But every edit of a record that an import has brought since the backup would then go to the office, to be applied by force. It was not tried.
