@@ -65,8 +65,9 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
 		var edited ids
+		var rowless []departure
 		if !c.Purge {
-			edited = t.edited(table, a.dirty)
+			edited, rowless = t.edited(table, a.dirty, after)
 		}
 		t.overlayState.groups = func(other record.Table) device.Groups {
 			if other == table {
@@ -96,6 +97,11 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		if len(unseen) > 0 {
 			t.fail(leavingError(unseen))
 			return
+		}
+		for _, d := range rowless {
+			if len(t.copies(d.name)) == 0 {
+				departures, edited[d.name.ID] = append(departures, d), true
+			}
 		}
 		t.keepInView(departures)
 		a.notePasts(c)

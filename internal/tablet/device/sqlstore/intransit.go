@@ -13,21 +13,50 @@ import (
 // the record's old row does, until the new one has come or the sync has ended. It is a departed row once its table has lost it.
 
 // edited returns those of these ids whose needed or followed rows are shown with edits that may yet turn up in another region.
-func (t *tx) edited(table record.Table, among ids) ids {
+// Those that have no row yet are in rowless, with the one that is to stand in if the groups which are coming lack them.
+func (t *tx) edited(table record.Table, among ids, coming device.Groups) (found ids, rowless []departure) {
 	const query = "SELECT 1 FROM stored INDEXED BY stored_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND layer > 0 AND (" +
 		"EXISTS (SELECT 1 FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND " + isShown + " AND " + isUnanswered + ") OR " +
 		"EXISTS (SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ?2 AND id = ?3 AND region != ?1 AND " + isShown + "))"
-	found := ids{}
+	found = ids{}
 	for id := range among {
 		name := device.RecordName{Table: table, ID: id}
 		if t.number(query, name) == 0 {
 			continue
 		}
-		if rows := t.copies(name); len(rows) > 0 && rows[0].group.Epoch == t.epoch() && (t.overlayState.needed(table, rows[0].Key) || t.isFollowed(name, rows[0].Key)) {
+		rows := t.copies(name)
+		if len(rows) == 0 {
+			saved := t.asSaved(name)
+			if g, covered := coming.Covering(saved.Key); saved.Exists() && covered && g.Holds(saved.group.Epoch, saved.group.Position) && t.overlayState.needed(table, saved.Key) {
+				rowless = append(rowless, departure{name, saved})
+			}
+		} else if rows[0].group.Epoch == t.epoch() && (t.overlayState.needed(table, rows[0].Key) || t.isFollowed(name, rows[0].Key)) {
 			found[id] = true
 		}
 	}
-	return found
+	return found, rowless
+}
+
+// asSaved returns a record without a row as the store's own saved move or create has left it, with the saved edits behind that.
+func (t *tx) asSaved(name device.RecordName) (row copied) {
+	const saved = "SELECT max(position) FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND " + isShown + " AND number > 0 AND epoch = ? AND held_in = 0"
+	row.group = device.Group{Epoch: t.epoch(), Position: record.Position(t.number(saved, name, t.epoch()))}
+	if row.group.Position == 0 {
+		return row
+	}
+	h := t.history(name)
+	if slices.ContainsFunc(h.rows, func(e *editRow) bool { return !e.saved && (e.Op == opArrival || e.Op == pb.Edit_MOVE || e.Op == pb.Edit_PUT || e.heldIn != 0) }) {
+		return row // the waiting edits bring a record of their own
+	}
+	v := h.overlay(nil).views[name.Region]
+	r := editing{whole: v.start}
+	for _, e := range v.laid {
+		if e.saved {
+			r.lay(e.Edit.Edit)
+		}
+	}
+	row.Record = r.record()
+	return row
 }
 
 // inTransit reports whether a record's only row is one that a whole table has lost.

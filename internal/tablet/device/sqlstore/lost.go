@@ -36,7 +36,8 @@ func (t *tx) mayHaveMovedWith(e *editRow, v *view) bool {
 		return false
 	}
 	// Of one that had no receipt, the download of that row has asked whether it had applied; see device/reached.go.
-	return t.number("SELECT 1 FROM sendings WHERE number = ? AND region != ? AND (position OR ?)", e.number, v.region, e.saved && (e.contested || e.applied.Epoch != 0)) == 1
+	const mayHold = "SELECT 1 FROM sendings WHERE number = ? AND region != ? AND (position OR ?) AND (epoch != ? OR position <= ?)"
+	return t.number(mayHold, e.number, v.region, e.saved && (e.contested || e.applied.Epoch != 0), v.group.Epoch, v.group.Position) == 1
 }
 
 // lostWith returns the saved edits that a cluster lacks if it lacks an upload: its own, and those that had applied in it and are in no other.

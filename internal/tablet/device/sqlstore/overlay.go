@@ -95,9 +95,7 @@ func (t *tx) recompute(name device.RecordName) {
 	h.endTransits()
 	drafts := h.redraft()
 	o := h.overlay(drafts.moved)
-	for arrival, moved := range o.moved {
-		t.setMoving(arrival, moved)
-	}
+	t.saveMoved(o)
 	awaited := len(o.held) > 0 && t.number("SELECT 1 FROM late WHERE type = ? AND id = ?", name.Type, name.ID) == 1
 	settled := false
 	for _, e := range o.held {
@@ -118,11 +116,18 @@ func (t *tx) recompute(name device.RecordName) {
 		h = t.history(name)
 		h.regions = regions
 		o = h.overlay(drafts.moved)
+		t.saveMoved(o)
 	}
 	for region, v := range o.views {
 		delete(t.openBases, in(name, region))
 		shown, layer := t.withRequests(in(name, region), v)
 		t.show(in(name, region), v.copies, shown, layer)
+	}
+}
+
+func (t *tx) saveMoved(o overlay) {
+	for arrival, moved := range o.moved {
+		t.setMoving(arrival, moved)
 	}
 }
 

@@ -24,19 +24,25 @@ func (h *history) kindred(o overlay) (all []kin) {
 	if len(h.rows) == 0 || len(h.regions) == 1 && h.rows[0].Op != opDeparture {
 		return nil
 	}
-	var ended int64
-	h.setting(endedSetting, &ended)
+	var epoch uint64 // of the rows. Until one comes from a restored cluster, the positions of before still order them
 	for _, v := range o.views {
-		if len(v.copies) > 0 && v.copies[0].group.Epoch != h.epoch() {
+		if len(v.copies) == 0 {
+			continue
+		}
+		if epoch = cmp.Or(epoch, v.copies[0].group.Epoch); epoch != v.copies[0].group.Epoch {
 			return nil
 		}
+	}
+	var ended int64
+	if epoch == 0 || epoch == h.epoch() {
+		ended = h.lastOfEnded()
 	}
 	for _, e := range h.rows {
 		// A retry that has counted already is saved even where its record has left, so its position tells nothing.
 		if e.Op == opDeparture || e.saved && e.Repeats != 0 && e.accumulates() {
 			continue
 		}
-		if e.number <= ended || !e.keepsItsRecord() {
+		if e.number <= ended || e.heldIn != 0 && epoch != h.epoch() || !e.keepsItsRecord() {
 			return nil
 		}
 		own := kin{regions: o.knownIn(e), waits: !e.saved}

@@ -1,0 +1,4 @@
+move x B
+sync until receipt 1
+add x n=100
+office delete x
