@@ -139,7 +139,7 @@ func (v *verdicts) retainListed(rows []*editRow, outcome func(*editRow) *pb.Outc
 // listedByServer reports whether a call that starts at this edit has failed for good, by the server's word and not only the store's.
 func (t *tx) listedByServer(call int64) bool {
 	list := t.handInList(call)
-	return len(list.Calls) > 0 && list.Calls[0].Reason != "" && list.Calls[0].Reason != wire.CodeSequenceReused
+	return len(list.Calls) > 0 && list.Calls[0].Reason != "" && !wire.InDoubt(list.Calls[0].Reason)
 }
 
 func (t *tx) handInList(call int64) *pb.EditList {
