@@ -129,6 +129,12 @@ func (v *verdicts) noteDeparture(name device.RecordName) {
 	const noted = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND number < 0 AND position = ?"
 	d.key = v.shown(name).Key // the row may be of a saved create
 	copies := v.copies(name)
+	if len(copies) == 0 {
+		if saved := v.asSaved(name); saved.Exists() { // the edits need a row until the record's next one comes
+			v.keepInView([]departure{{name, saved}})
+			copies = v.copies(name)
+		}
+	}
 	if len(copies) > 0 {
 		d.key = copies[0].Key
 	}

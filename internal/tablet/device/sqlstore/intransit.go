@@ -27,7 +27,7 @@ func (t *tx) edited(table record.Table, among ids, coming device.Groups) (found 
 		rows := t.copies(name)
 		if len(rows) == 0 {
 			saved := t.asSaved(name)
-			if g, covered := coming.Covering(saved.Key); saved.Exists() && covered && g.Holds(saved.group.Epoch, saved.group.Position) && t.overlayState.needed(table, saved.Key) {
+			if g, covered := coming.Covering(saved.Key); saved.Exists() && covered && g.Holds(saved.group.Epoch, saved.group.Position) {
 				rowless = append(rowless, departure{name, saved})
 			}
 		} else if rows[0].group.Epoch == t.epoch() && (t.overlayState.needed(table, rows[0].Key) || t.isFollowed(name, rows[0].Key)) {
@@ -37,7 +37,7 @@ func (t *tx) edited(table record.Table, among ids, coming device.Groups) (found 
 	return found, rowless
 }
 
-// asSaved returns a record without a row as the store's own saved move or create has left it, with the saved edits behind that.
+// asSaved returns a needed record without a row as the store's own saved move or create has left it, with the saved edits behind that.
 func (t *tx) asSaved(name device.RecordName) (row copied) {
 	const saved = "SELECT max(position) FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND " + isShown + " AND number > 0 AND epoch = ? AND held_in = 0"
 	row.group = device.Group{Epoch: t.epoch(), Position: record.Position(t.number(saved, name, t.epoch()))}
@@ -45,7 +45,9 @@ func (t *tx) asSaved(name device.RecordName) (row copied) {
 		return row
 	}
 	h := t.history(name)
-	if slices.ContainsFunc(h.rows, func(e *editRow) bool { return !e.saved && (e.Op == opArrival || e.Op == pb.Edit_MOVE || e.Op == pb.Edit_PUT || e.heldIn != 0) }) {
+	if slices.ContainsFunc(h.rows, func(e *editRow) bool {
+		return !e.saved && (e.Op == opArrival || e.Op == pb.Edit_MOVE || e.Op == pb.Edit_PUT || e.heldIn != 0)
+	}) {
 		return row // the waiting edits bring a record of their own
 	}
 	v := h.overlay(nil).views[name.Region]
@@ -55,7 +57,9 @@ func (t *tx) asSaved(name device.RecordName) (row copied) {
 			r.lay(e.Edit.Edit)
 		}
 	}
-	row.Record = r.record()
+	if r.exists() && t.overlayState.needed(name.Table, r.key()) {
+		row.Record = r.record()
+	}
 	return row
 }
 
@@ -78,14 +82,18 @@ func (e *editRow) boundFor() string {
 // noteAwaited tells the views that edits have left which regions are yet to bring their records.
 func (h *history) noteAwaited(views map[string]*view) {
 	created := map[string]bool{} // the edits that follow show on such a row
+	vacant := map[string]bool{}  // its row is from before a saved move
 	for _, e := range h.rows {
 		home, target := e.home(), e.boundFor()
+		if e.Op == pb.Edit_MOVE || e.Op == opArrival {
+			vacant[e.Region] = e.Op == pb.Edit_MOVE && e.saved && !views[e.Region].holds(e)
+		}
 		created[home] = created[home] || e.Op == pb.Edit_PUT
 		if e.Op == pb.Edit_MOVE && !e.saved { // it cannot take a record that has left, and shows that in its target meanwhile
 			views[home].awaited = ""
 		}
 		created := created[target] || e.Region != home && created[e.Region]
-		if target != "" && target != home && views[home].exists() && !views[target].exists() && !created && (!e.saved || !h.heldWithoutRow(e)) {
+		if target != "" && target != home && views[home].exists() && (!views[target].exists() || vacant[target]) && !created && (!e.saved || !h.heldWithoutRow(e)) {
 			views[home].awaited = target
 		}
 		if target != "" && target != e.Region && e.origin != "" && views[target].exists() && !views[e.Region].succeeds(views[target]) {
