@@ -29,7 +29,8 @@ func (h *history) kindred(o overlay) (all []kin) {
 		if len(v.copies) == 0 {
 			continue
 		}
-		if epoch = cmp.Or(epoch, v.copies[0].group.Epoch); epoch != v.copies[0].group.Epoch {
+		epoch = cmp.Or(epoch, v.copies[0].group.Epoch)
+		if epoch != v.copies[0].group.Epoch {
 			return nil
 		}
 	}
