@@ -13,7 +13,7 @@ The cluster has a second memory, the verdicts, and the connector now consults it
 | **A plain field beside it** | Chosen. Refusals get none, since a tablet lists a problem again when its verdict's record changes |
 
 A turn is the time in microseconds, kept from going back by a sequence. So the verdicts of format 1 get theirs from `decided`, and no table is rewritten. A replay keeps the first turn, for the next restore.
-A request whose verdict was never published runs before its sender's next one that has a turn, or else after all of those, by its time of arrival.
+A request whose verdict was never published has its turn from [a note](bugs/replay-passes-unpublished-verdicts.md). Without that too, it runs before its sender's next one that has a turn, or else after all of those, by its time of arrival.
 
 ## Do the rows have it?
 

@@ -36,8 +36,8 @@ func sortByArrival(submissions []submission) {
 	slices.SortStableFunc(submissions, func(a, b submission) int { return a.arrived.Compare(b.arrived) })
 }
 
-// orderBacklog puts refusals first, since they change nothing, and the others in their turns. One without a verdict must still come
-// before its sender's next. Where turns do not tell, the time of arrival does, which must not go back within a sender either.
+// orderBacklog puts refusals first, since they change nothing, and the others in their turns. One without a turn, as from 0.6.0, must
+// still come before its sender's next. Where turns do not tell, the time of arrival does, which must not go back within a sender either.
 const orderBacklog = `
 SELECT setval('grouplog.turn', greatest(max(turn), nextval('grouplog.turn'))) FROM pg_temp.backlog;
 CREATE TEMPORARY TABLE replay AS

@@ -90,6 +90,11 @@ func (f *follower) planCopies(ctx context.Context) error {
 	if err := f.keepingLock(ctx, f.fence); err != nil {
 		return err
 	}
+	if f.state.Mapping.Answered() != nil {
+		if err := f.noteAllTurns(ctx); err != nil {
+			return err
+		}
+	}
 	for _, name := range afresh {
 		if err := f.survey(ctx, name); err != nil {
 			return err

@@ -2,7 +2,7 @@
 
 CREATE TYPE pg_temp.submission AS (verdict_id text, id text, region text, author text, sender text, marker text, number bigint, made timestamptz,
   app_version text, after text[], edits text, fallbacks text, origins json, key text, code text, message text, slow boolean, turn bigint,
-  included boolean, must_apply boolean, came timestamptz, retried_by text);
+  applied boolean, included boolean, must_apply boolean, came timestamptz, retried_by text);
 
 -- screen returns a request with the code that refuses it, or as included, if it is not to go to the function.
 CREATE FUNCTION pg_temp.screen(r pg_temp.submission, plain boolean, known_from timestamptz) RETURNS pg_temp.submission LANGUAGE plpgsql AS $$
@@ -11,7 +11,7 @@ DECLARE
   all_made boolean;
   made_edits jsonb;
 BEGIN
-  IF r.code IS NULL AND r.turn IS NULL AND r.made < known_from THEN
+  IF r.code IS NULL AND r.applied IS NULL AND r.made < known_from THEN
     r.code := 'outcome_unknown';
     r.message := 'It is older than the database''s record of requests, and may have applied already.';
   END IF;

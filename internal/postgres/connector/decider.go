@@ -197,7 +197,7 @@ func codeOf(err error) string {
 // call deals with the errors that a run's first request can end in. decide.sql ends a run before a later one that would.
 func (d *decider) call(ctx context.Context, run []submission, a attempt) (runResult, error) {
 	for i, s := range run {
-		if d.closed && s.Code == "" && s.Turn == 0 {
+		if d.closed && s.Code == "" && !s.Applied {
 			run[i].Code, run[i].Message = request.CodeClosed, closedMessage+"."
 		}
 	}

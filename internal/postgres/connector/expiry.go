@@ -63,7 +63,7 @@ FROM grouplog.request WHERE kept_until < now() ORDER BY kept_until LIMIT $1`
 	for region, edits := range byRegion {
 		err = cmp.Or(err, deleter.Send(region, edits, nil))
 	}
-	if err := errors.Join(err, deleter.Close()); err != nil {
+	if err := errors.Join(err, s.expireTurns(ctx, deleter, news.Expired), deleter.Close()); err != nil {
 		return false, err
 	}
 	const forget = `

@@ -3,6 +3,7 @@ package connector
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,7 +37,7 @@ func (s *session) fence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, witness := range witnesses {
+	for _, witness := range slices.DeleteFunc(witnesses, isTurnTable) {
 		err := s.eachPage(ctx, witness, func(records []office.Record) error {
 			answered, sent := make(chan struct{}, len(records)), 0
 			for _, r := range records {

@@ -51,9 +51,12 @@ func (s *session) follow(ctx context.Context, work func(*follower, context.Conte
 		return err
 	}
 	var database string
-	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", current_database()").Scan(&options.Slot, &database); err != nil {
+	var requests uint32
+	const query = "SELECT " + slotName + ", current_database(), coalesce(to_regclass('grouplog.request')::oid, 0)"
+	if err := s.conn.QueryRow(ctx, query).Scan(&options.Slot, &database, &requests); err != nil {
 		return err
 	}
+	options.Inserts = stream.Watch{Relations: []uint32{requests}, Columns: turnColumns}
 	if err := s.offerSlotToStandbys(ctx, options.Slot); err != nil {
 		return fmt.Errorf("make the replication slot a failover slot: %w", err)
 	}
@@ -175,11 +178,12 @@ func (f *follower) keepUp(ctx context.Context) error {
 func (f *follower) take(ctx context.Context) error {
 	taken := f.changes.Take()
 	f.lastTake = time.Now()
+	f.noteTurns(turnsOf(taken.Inserted))
 	for _, part := range taken.Bulk {
 		f.noteTaken(part)
 		f.bulk.add(part)
 	}
-	taken.Bulk = nil
+	taken.Bulk, taken.Inserted = nil, nil
 	f.noteTaken(taken)
 	followers := 0
 	err := f.publishChanges(ctx, taken, func(page []source.Ref) error {

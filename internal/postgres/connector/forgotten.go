@@ -81,10 +81,13 @@ func (s *session) planRecovery(ctx context.Context, rule *rules.Rule, resync boo
 	return err
 }
 
-// gatherForgotten fills pg_temp.backlog with the undecided requests that wait or come after a cursor, each with the verdict that the
-// cluster has. amend may change them. It returns how many there are, and the cursor after them.
+// gatherForgotten fills pg_temp.backlog with the undecided requests that wait or come after a cursor, each with the verdict or the turn
+// that the cluster has. amend may change them. It returns how many there are, and the cursor after them.
 func (s *session) gatherForgotten(ctx context.Context, cursor string, amend func(*submission)) (count int64, _ string, _ error) {
 	if _, err := s.conn.Exec(ctx, createBacklog); err != nil {
+		return 0, "", err
+	}
+	if err := s.gatherTurns(ctx); err != nil {
 		return 0, "", err
 	}
 	gather := func(p page) error {
@@ -94,6 +97,9 @@ func (s *session) gatherForgotten(ctx context.Context, cursor string, amend func
 			return err
 		}
 		if err := inParallel(ctx, len(lacked), func(ctx context.Context, i int) error { return s.recallVerdict(ctx, &lacked[i]) }); err != nil {
+			return err
+		}
+		if err := s.recallTurns(ctx, lacked); err != nil {
 			return err
 		}
 		for i := range lacked {
@@ -162,8 +168,8 @@ func (s *session) recoverRequests(ctx context.Context) error {
 	count, cursor, err := own.gatherForgotten(ctx, cursor, func(r *submission) {
 		switch {
 		case r.Code != "":
-		case r.Turn != 0:
-			r.Included, r.MustApply = answer == KeepOldRequests, r.Applied && !mayRefuse
+		case r.Applied:
+			r.Included, r.MustApply = answer == KeepOldRequests, !mayRefuse
 		case answer == KeepOldRequests:
 			r.Code, r.Message = request.CodeUnknown, "The connector was removed before it answered, so this may have applied already."
 		case unvouched:

@@ -186,6 +186,9 @@ func (o *outlet) queue(s *shipment, edits []edit) (_ <-chan struct{}, count int,
 				if outcome.Rejection.GetCode() == record.CodeForbidden { // the token's fault, and not the row's
 					return wire.ErrorOf(outcome.Rejection)
 				}
+				if outcome.Rejection != nil && names[outcome.Edit].Type == witnessType { // no verdict may pass a turn note
+					return wire.ErrorOf(outcome.Rejection)
+				}
 				if r := names[outcome.Edit]; outcome.Rejection != nil || r.op == pb.Edit_PUT {
 					r.message = outcome.Rejection.GetMessage()
 					if outcome.Conflict != nil {

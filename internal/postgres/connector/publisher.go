@@ -21,6 +21,7 @@ type publisher struct {
 	outlet  *outlet
 	waiting []source.Ref
 	listed  map[source.Ref]bool // those of waiting
+	notes   []edit              // see turns.go
 	flights []*flight           // oldest first
 	copies  map[string]*copying // by type
 	stalls  map[string]stall
@@ -185,6 +186,7 @@ func (s *session) ship(ctx context.Context, rows []source.Row) error {
 		if err := s.conn.SendBatch(ctx, &batch).Close(); err != nil {
 			return err
 		}
+		edits, s.notes = append(edits, s.notes...), nil
 	}
 	f.shipment, s.flights = s.outlet.ship(number, edits), append(s.flights, f)
 	return nil
@@ -206,7 +208,8 @@ func (s *session) vouch(ctx context.Context) error {
 	if err := s.conn.QueryRow(ctx, countBatch).Scan(&number); err != nil {
 		return err
 	}
-	s.uncounted, s.flights = false, append(s.flights, &flight{shipment: s.outlet.ship(number, nil)})
+	s.flights = append(s.flights, &flight{shipment: s.outlet.ship(number, s.notes)})
+	s.uncounted, s.notes = false, nil
 	return nil
 }
 

@@ -38,7 +38,7 @@ type submission struct {
 	Came time.Time `json:"came,omitzero"`
 	// These are for a request that the database has forgotten.
 	Turn      int64 `json:"turn,omitempty"`       // that it had
-	Applied   bool  `json:"applied,omitempty"`    // by its verdict. One without any can have a turn too
+	Applied   bool  `json:"applied,omitempty"`    // by its verdict or its turn note
 	Included  bool  `json:"included,omitempty"`   // the rows have it, so the function is not called
 	MustApply bool  `json:"must_apply,omitempty"` // it has before, so a refusal is the operator's to accept
 

@@ -40,6 +40,8 @@ type Changes struct {
 	// Through is the position to confirm once these, their Bulk and all earlier changes have been dealt with, or 0. It also advances over
 	// the WAL of other tables and databases, which an idle slot would otherwise hold.
 	Through LSN
+	// Inserted has the columns of Options.Inserts for each new row, in the order of the commits, also for those in Bulk. A NULL is empty.
+	Inserted []Key
 	// Size is about what the keys of Touched take in memory.
 	Size int
 }
@@ -94,6 +96,7 @@ const smallTransaction = 1000
 type decoder struct {
 	Options
 	relations map[uint32][]projection
+	inserts   []int                   // where the columns of Inserts are, or -1
 	open      *pglogrepl.BeginMessage // the transaction that is being sent
 	held      []watchedKey            // its changes, until it is known to be small or large
 	isLarge   bool
@@ -185,6 +188,7 @@ func (d *decoder) decode(data []byte) error {
 		d.describe(m)
 	case *pglogrepl.InsertMessage:
 		d.note(m.RelationID, m.Tuple, nil)
+		d.noteInsert(m)
 	case *pglogrepl.UpdateMessage:
 		d.note(m.RelationID, m.OldTuple, nil)
 		d.note(m.RelationID, m.NewTuple, m.OldTuple)
@@ -220,6 +224,26 @@ func (d *decoder) describe(m *pglogrepl.RelationMessage) {
 		projections = append(projections, p)
 	}
 	d.relations[m.RelationID] = projections
+	if slices.Contains(d.Inserts.Relations, m.RelationID) {
+		d.inserts = nil
+		for _, name := range d.Inserts.Columns {
+			d.inserts = append(d.inserts, slices.IndexFunc(m.Columns, func(c *pglogrepl.RelationMessageColumn) bool { return c.Name == name }))
+		}
+	}
+}
+
+func (d *decoder) noteInsert(m *pglogrepl.InsertMessage) {
+	if !slices.Contains(d.Inserts.Relations, m.RelationID) {
+		return
+	}
+	var row []byte
+	for _, at := range d.inserts {
+		if at >= 0 {
+			row = append(row, m.Tuple.Columns[at].Data...)
+		}
+		row = append(row, 0)
+	}
+	d.small.Inserted = append(d.small.Inserted, Key(row[:len(row)-1]))
 }
 
 // note takes the keys of a tuple. A TOASTed value that has not changed is only in the old one.

@@ -24,6 +24,8 @@ type LSN = pglogrepl.LSN
 type Options struct {
 	Slot, Publication string
 	Watches           []Watch
+	// Inserts asks for any columns of one table's new rows. See Changes.Inserted.
+	Inserts Watch
 	// Limit is the number of keys or transactions at which the stream waits for Take, and the most keys in a part of the Bulk.
 	Limit int
 	// BulkLimit is the Size of the Bulk at which it waits too. The rest waits in PostgreSQL, and so does all that has committed later.
