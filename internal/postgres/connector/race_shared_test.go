@@ -131,7 +131,7 @@ func (a *sharedTablet) insist(id int, put client.Edit, before form) error {
 	if err != nil || len(problems) == 0 {
 		return err
 	}
-	if len(problems) > 1 || problems[0].Code != "kept_server" || len(problems[0].Lost) == 0 {
+	if len(problems) > 1 || !isKeptFrom(problems[0], put) {
 		return fmt.Errorf("order %d has the problems %+v", id, problems)
 	}
 	order, err := a.Get(a.r.t.Context(), orderIn("east", id))
@@ -139,8 +139,8 @@ func (a *sharedTablet) insist(id int, put client.Edit, before form) error {
 		return err
 	}
 	for name, want := range a.orders[id].fields() {
-		if lost, kept := problems[0].Lost[name]; kept {
-			if !a.maySetBack(id, name, want) || !sameJSON(lost, want) {
+		if _, kept := problems[0].Lost[name]; kept {
+			if !a.maySetBack(id, name, want) {
 				return fmt.Errorf("order %d kept its %s from %v, with %+v, after %v", id, name, want, problems[0], a.edits[id])
 			}
 			want = before.fields()[name]
@@ -150,6 +150,16 @@ func (a *sharedTablet) insist(id int, put client.Edit, before form) error {
 		}
 	}
 	return a.Resolve(problems[0].ID, put.From(order))
+}
+
+// isKeptFrom reports whether a problem is this put's, and holds some of its values and nothing else.
+func isKeptFrom(p client.Problem, put client.Edit) bool {
+	for name, lost := range p.Lost {
+		if value, given := put.Fields[name]; !given || !sameJSON(lost, value) {
+			return false
+		}
+	}
+	return p.Code == "kept_server" && p.Edit.Ref == put.Ref && len(p.Lost) > 0 && p.LostPlace == nil
 }
 
 // maySetBack reports whether a field had a value before the other user changed that field, or may have had: the library remembers only some.
