@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/postgres/source"
@@ -29,10 +30,56 @@ type bulkLane struct {
 	sent, window int               // the pages that are under way, and that may be
 	shipped      int               // publisher.shipped when the last page had ended
 	latest, goal stream.LSN        // where the last part has committed, and had when the catalog was found changed
+	copied       int               // rows, since a copy last gave a part its turn
+
+	queued   []map[stream.Key]struct{} // by watch, the keys of the parts that have not been begun
+	absorbed []uint32                  // the transactions that count on those
 }
 
+// add leaves out the keys that wait already, since their rows will be read as they are then.
+// So however often the same rows are updated, the lane falls behind by one update at most.
 func (l *bulkLane) add(part *stream.Changes) {
+	if l.queued == nil {
+		l.queued = make([]map[stream.Key]struct{}, len(part.Touched))
+		for i := range l.queued {
+			l.queued[i] = map[stream.Key]struct{}{}
+		}
+	}
+	size := part.Size
+	for i, queued := range l.queued {
+		part.Touched[i].Keys = slices.Clone(slices.DeleteFunc(part.Touched[i].Keys, func(key stream.Key) bool {
+			_, waits := queued[key]
+			if waits {
+				part.Size -= key.Size()
+			}
+			queued[key] = struct{}{}
+			return waits
+		}))
+	}
+	if part.Size < size {
+		l.absorbed = append(l.absorbed, part.Transactions...)
+	}
 	l.parts, l.size, l.latest = append(l.parts, part), l.size+part.Size, max(l.latest, part.First)
+}
+
+// begin returns the first part, with every transaction that must be visible before its rows are read.
+func (l *bulkLane) begin() *stream.Changes {
+	part := l.parts[0]
+	for i, queued := range l.queued {
+		for _, key := range part.Touched[i].Keys {
+			delete(queued, key)
+		}
+	}
+	part.Transactions, l.absorbed = append(part.Transactions, l.absorbed...), nil
+	return part
+}
+
+// end takes out the first part.
+func (l *bulkLane) end() {
+	l.parts[0], l.parts, l.size = nil, l.parts[1:], l.size-l.parts[0].Size
+	if len(l.parts) == 0 {
+		l.queued = nil // a map keeps the memory that it has had
+	}
 }
 
 // checkPlanAfterBulk is checkPlan that first lets the slot pass the bulk in hand. The next session would start that again,
@@ -56,11 +103,11 @@ func (f *follower) publishPart(ctx context.Context) error {
 	if len(f.bulk.parts) == 0 {
 		return nil
 	}
-	part := f.bulk.parts[0]
+	part := f.bulk.begin()
 	if err := f.publishChanges(ctx, part, func([]source.Ref) error { return f.endPage(ctx) }); err != nil {
 		return err
 	}
-	f.bulk.parts[0], f.bulk.parts, f.bulk.size = nil, f.bulk.parts[1:], f.bulk.size-part.Size
+	f.bulk.end()
 	if err := f.confirmOnceSettled(ctx, part); err != nil {
 		return err
 	}
@@ -102,7 +149,8 @@ func (f *follower) endPage(ctx context.Context) error {
 	return err
 }
 
-// paged makes bulk of the pages of a copy. Large transactions take turns with it.
+// paged makes bulk of the pages of a copy. Large transactions take turns with it, by rows: a small table that is reloaded
+// every few seconds would never be done, if each of its few rows' pages had to wait for a part.
 func (f *follower) paged(ctx context.Context, publish func(context.Context, []source.Ref) error) func([]source.Ref) error {
 	return func(refs []source.Ref) error {
 		if err := publish(ctx, refs); err != nil {
@@ -111,6 +159,11 @@ func (f *follower) paged(ctx context.Context, publish func(context.Context, []so
 		if err := f.endPage(ctx); err != nil {
 			return err
 		}
+		f.bulk.copied += len(refs)
+		if f.bulk.copied < source.PageRows {
+			return nil
+		}
+		f.bulk.copied -= source.PageRows
 		return f.publishPart(ctx)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/grouplog/grouplog/internal/postgres/stream"
 )
 
 // gates has reads of the table long stop at its first and its last row, for as long as the test holds their locks.
@@ -96,4 +98,29 @@ END$$`
 	s.caughtUp()
 	s.wantTexts("SELECT last_value FROM reads", "1")
 	s.wantSoon(s.texts(`SELECT format('r/long/%s  {"v":null}', n) FROM generate_series(10000, 60000, 10000) n UNION SELECT 'r/t/1  {"v":2}'`)...)
+}
+
+func TestRowsThatLargeTransactionsChangeAgainWaitOnce(t *testing.T) {
+	var lane bulkLane
+	add := func(transaction uint32, keys ...stream.Key) {
+		lane.add(&stream.Changes{Touched: []stream.Touched{{Keys: keys}}, Transactions: []uint32{transaction}, Size: len(keys) * keys[0].Size()})
+	}
+	want := func(part *stream.Changes, keys, transactions string) {
+		t.Helper()
+		if got := fmt.Sprint(part.Touched[0].Keys, part.Transactions); got != keys+" "+transactions {
+			t.Fatal("the part has ", got)
+		}
+	}
+	add(1, "a", "b")
+	add(2, "b", "c")
+	want(lane.begin(), "[a b]", "[1 2]") // the second must be visible when b is read
+	add(3, "a", "c")                     // a may have been read by now
+	lane.end()
+	want(lane.begin(), "[c]", "[2 3]")
+	lane.end()
+	want(lane.begin(), "[a]", "[3]")
+	lane.end()
+	if lane.size != 0 {
+		t.Error("the empty lane has the size ", lane.size)
+	}
 }

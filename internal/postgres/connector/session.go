@@ -44,7 +44,9 @@ var ownSettings = map[string]string{
 	"statement_timeout":  "0",
 	"lock_timeout":       "0",
 	// Its queries look up some thousand keys, often in a table whose statistics are from when it was empty.
-	"enable_seqscan":                  "off",
+	"enable_seqscan": "off",
+	// For a merge join's order, PostgreSQL would walk a whole index and compare each row with every key.
+	"enable_mergejoin":                "off",
 	"jit":                             "off",
 	"max_parallel_workers_per_gather": "0",
 }

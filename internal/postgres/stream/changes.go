@@ -21,6 +21,9 @@ type Key string
 // Values divides a key.
 func (k Key) Values() []string { return strings.Split(string(k), "\x00") }
 
+// Size is about the memory that a key takes.
+func (k Key) Size() int { return 24 + len(k) }
+
 // Touched is what has changed under one watch.
 type Touched struct {
 	Keys []Key // each once
@@ -68,7 +71,6 @@ func (g *gathering) restart(watches int) (done *Changes) {
 func (g *gathering) size() int { return max(len(g.seen), len(g.Transactions)) }
 
 func (g *gathering) add(of *pglogrepl.BeginMessage, change watchedKey) {
-	const perKey = 24
 	if len(g.Transactions) == 0 {
 		g.First, g.Oldest = of.FinalLSN, of.CommitTime
 	}
@@ -79,7 +81,7 @@ func (g *gathering) add(of *pglogrepl.BeginMessage, change watchedKey) {
 	touched.All = touched.All || change.all
 	if _, repeated := g.seen[change]; !repeated && !touched.All {
 		g.seen[change] = struct{}{}
-		touched.Keys, g.Size = append(touched.Keys, change.key), g.Size+perKey+len(change.key)
+		touched.Keys, g.Size = append(touched.Keys, change.key), g.Size+change.key.Size()
 	}
 }
 
