@@ -283,7 +283,7 @@ func (d *decider) send(ctx context.Context, run []submission, a attempt, phase i
 			result.done, result.decided = result.done+1, true
 			d.metrics.requests.WithLabelValues(kind).Inc()
 			if s.Key != nil { // or nobody could read its verdict
-				d.verdictsOwed.Add(1)
+				d.verdictsOwed.add()
 			}
 			if phase == 0 {
 				d.metrics.alone.Inc()

@@ -43,7 +43,7 @@ type dispatcher struct {
 
 // dispatch decides the pages' requests, until there are no more.
 func (a *applier) dispatch(ctx context.Context, pages <-chan page, paced bool) error {
-	a.verdictsOwed.Store(0)
+	a.verdictsOwed.reset()
 	p := &dispatcher{applier: a, paced: paced, queue: newQueue(), ended: make(chan func() error, a.connections), runLength: 1}
 	deciders := make([]*decider, a.connections)
 	for i := range deciders {
@@ -84,7 +84,7 @@ func (a *applier) dispatch(ctx context.Context, pages <-chan page, paced bool) e
 func (p *dispatcher) start(ctx context.Context) {
 	for len(p.idle) > 0 {
 		d := p.idle[len(p.idle)-1]
-		if p.busy > 0 && (p.serial || p.paced && p.verdictsOwed.Load() > mostOwed || d.conn == nil && time.Now().Before(p.refusedUntil)) {
+		if p.busy > 0 && (p.serial || p.paced && p.verdictsOwed.tooMany(time.Now()) || d.conn == nil && time.Now().Before(p.refusedUntil)) {
 			return
 		}
 		flush := !p.flushing && (p.unflushed || p.queue.cursor != p.stored)

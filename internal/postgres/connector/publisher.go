@@ -3,6 +3,7 @@ package connector
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -254,7 +255,7 @@ func (s *session) settle(ctx context.Context) error {
 		}
 	}
 	s.puts += int64(f.puts - len(withdrawn))
-	s.verdictsOwed.settle(f.rows)
+	s.verdictsOwed.settle(f.rows, time.Now())
 	s.metrics.badRows.Store(int64(s.badRows))
 	s.metrics.records.WithLabelValues("put").Add(float64(f.puts))
 	s.metrics.records.WithLabelValues("delete").Add(float64(f.deletes))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -122,35 +123,57 @@ var lostCursor = []string{wire.CodeCursorExpired, wire.CodeEpochChanged, wire.Co
 
 // readRequests visits the requests after a cursor. With follow it never runs out, and visits a page about each second at least.
 func (s *session) readRequests(ctx context.Context, cursor string, follow bool, visit func(page) error) (err error) {
-	for more := true; more || follow; {
-		var feed office.Feed
-		if cursor != "" {
-			feed, err = s.readFeed(ctx, cursor, follow)
+	ctx, cancel := context.WithCancel(ctx)
+	var reading errgroup.Group
+	defer func() { cancel(); _ = reading.Wait() }() // a page that has been read ahead is of no use then
+	var next office.Feed
+	readNext := func() { reading.Go(func() (err error) { next, err = s.readFeed(ctx, cursor, follow); return err }) }
+	for more, ahead := true, false; more || follow; {
+		if cursor != "" && !ahead {
+			readNext()
 		}
+		err = reading.Wait()
+		feed := next
+		reading = errgroup.Group{}
 		if cursor == "" || err != nil && slices.Contains(lostCursor, wire.RefusalFor(err).Code) {
+			feed = office.Feed{More: true}
 			feed.Cursor, err = s.listRequests(ctx, visit)
-			feed.More = true
 		}
 		if err != nil {
 			return err
 		}
-		p := page{more: feed.More}
-		for _, c := range feed.Changes {
-			if c.Op == "put" && request.InRegion(c.Region) {
-				next := readSubmission(c.Region, c.ID, c.Author, c.Fields)
-				next.arrived, next.Came = c.Time, c.Time
-				p.submissions = append(p.submissions, next)
-			}
+		cursor, more, ahead = feed.Cursor, feed.More, feed.More
+		if ahead {
+			readNext()
 		}
-		if len(feed.Changes) > 0 || feed.More { // an idle connector writes nothing, and a stored cursor that is old only repeats some reading
-			p.cursor = feed.Cursor
-		}
-		if err := visit(p); err != nil {
+		if err := visit(pageOf(feed)); err != nil {
 			return err
 		}
-		cursor, more = feed.Cursor, feed.More
 	}
 	return nil
+}
+
+// pageOf reads the requests on several cores, since none of a backlog is decided before all of it has been read.
+func pageOf(feed office.Feed) page {
+	p := page{more: feed.More}
+	if len(feed.Changes) > 0 || feed.More { // an idle connector writes nothing, and a stored cursor that is old only repeats some reading
+		p.cursor = feed.Cursor
+	}
+	puts := slices.DeleteFunc(feed.Changes, func(c office.FeedChange) bool { return c.Op != "put" || !request.InRegion(c.Region) })
+	p.submissions = make([]submission, len(puts))
+	const share = requestsPerPage / 4
+	var readers sync.WaitGroup
+	for first := 0; first < len(puts); first += share {
+		readers.Go(func() {
+			for i := first; i < min(first+share, len(puts)); i++ {
+				c, next := &puts[i], &p.submissions[i]
+				*next = readSubmission(c.Region, c.ID, c.Author, c.Fields)
+				next.arrived, next.Came = c.Time, c.Time
+			}
+		})
+	}
+	readers.Wait()
+	return p
 }
 
 func (s *session) readFeed(ctx context.Context, cursor string, wait bool) (feed office.Feed, err error) {
