@@ -18,6 +18,10 @@ func TestBothSidesRaceBesideBulk(t *testing.T) {
 	raceUnder(t, func(r *race) []fault { return r.withBulk().faults() })
 }
 
+func TestBothSidesRaceBesideBulkOnOneConnection(t *testing.T) {
+	raceUnder(t, func(r *race) []fault { return r.onOneConnection().withBulk().faults() })
+}
+
 func TestBulkRacesChangedConfigurationsAndFailovers(t *testing.T) {
 	raceUnder(t, func(r *race) []fault { return r.withBulk().releasesAndFailovers() })
 }

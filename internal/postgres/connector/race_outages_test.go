@@ -18,6 +18,13 @@ func TestASharedTabletsPutsRaceUnderEveryFault(t *testing.T) {
 	})
 }
 
+func TestRequestsOnOneConnectionRaceUnderEveryFault(t *testing.T) {
+	raceUnder(t, func(r *race) []fault {
+		r.shared = r.onOneConnection().sharedTablet()
+		return r.everyFault()
+	})
+}
+
 func (r *race) everyFault() []fault {
 	all := slices.Concat(r.faults(), r.interruptions(), []fault{
 		{"fail over", func() {

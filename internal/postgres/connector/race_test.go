@@ -69,6 +69,12 @@ func raceUnder(t *testing.T, faults func(*race) []fault) {
 	}
 }
 
+// onOneConnection has the race's connectors go by the default.
+func (r *race) onOneConnection() *race {
+	r.config.Requests.Connections = nil
+	return r
+}
+
 func (r *race) play(seed uint64, faults []fault) {
 	r.connectors = [2]*process{r.spawn(), r.spawn()}
 	ctx, stop := context.WithCancel(r.t.Context())
