@@ -229,7 +229,7 @@ func (f *follower) saveProgress(ctx context.Context) error {
 }
 
 func (f *follower) copySome(ctx context.Context, t *source.Type, c *copying) (done bool, err error) {
-	publish := f.publishAhead
+	publish := func(ctx context.Context, refs []source.Ref) error { return f.publishAhead(ctx, refs, c.first) }
 	if t.Name == request.VerdictType {
 		publish = f.publishAfterStream
 	}

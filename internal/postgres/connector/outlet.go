@@ -34,7 +34,7 @@ type outlet struct {
 	witnesses     []string // their regions
 	majority      int
 	testify       func(context.Context, cluster.Testimony) (cluster.Testimony, error)
-	writer        int64
+	writer, term  int64
 	last          *shipment
 	shipping      sync.WaitGroup
 	opened        map[string]bool // the regions that have had this term's first upload. Shipments use it in turn
@@ -73,7 +73,7 @@ func newShipment() *shipment {
 func openOutlet(ctx context.Context, cluster exchange.Options, s *state, term uint64) *outlet {
 	ctx, stop := context.WithCancelCause(ctx)
 	succession := &sender.Succession{Writer: uint64(s.Writer), Above: term << termShift, Cluster: uint64(s.Cluster), Epoch: uint64(s.Epoch)}
-	o := &outlet{ctx: ctx, stop: stop, writer: s.Writer, opened: map[string]bool{}, announced: map[string]bool{}, last: newShipment()}
+	o := &outlet{ctx: ctx, stop: stop, writer: s.Writer, term: int64(term), opened: map[string]bool{}, announced: map[string]bool{}, last: newShipment()}
 	o.rows = sender.New(ctx, sender.Options{Options: cluster, Succession: succession, Ordered: true, InFlight: lanes})
 	o.witness = sender.New(ctx, sender.Options{Options: cluster, Succession: succession})
 	for _, each := range []*sender.Sender{o.rows, o.witness} {

@@ -113,12 +113,17 @@ func (s *session) flush(ctx context.Context) error {
 
 // launch waits until there is room for another batch, and ships these rows.
 func (s *session) launch(ctx context.Context, rows []source.Row) error {
-	for s.full() {
-		if err := s.settle(ctx); err != nil {
-			return err
-		}
+	if err := s.awaitRoom(ctx); err != nil {
+		return err
 	}
 	return s.ship(ctx, rows)
+}
+
+func (s *session) awaitRoom(ctx context.Context) (err error) {
+	for err == nil && s.full() {
+		err = s.settle(ctx)
+	}
+	return err
 }
 
 func (p *publisher) full() bool {
@@ -135,10 +140,22 @@ func (p *publisher) full() bool {
 
 // ship notes where rows are going, and starts to send them.
 func (s *session) ship(ctx context.Context, rows []source.Row) error {
+	if s.ahead.work != nil {
+		err := s.keepingLock(ctx, func(context.Context) error { s.ahead.placing.Lock(); return nil })
+		defer s.ahead.placing.Unlock()
+		if err != nil {
+			return err
+		}
+	}
 	placements, err := s.placementsOf(ctx, rows)
 	if err != nil {
 		return err
 	}
+	return s.shipFrom(ctx, rows, placements)
+}
+
+// shipFrom is ship for rows whose placements are known.
+func (s *session) shipFrom(ctx context.Context, rows []source.Row, placements map[source.Ref][]placement) (err error) {
 	f := &flight{problems: map[source.Ref]string{}, leaving: map[source.Ref][]placement{}}
 	var edits []edit
 	var added, restamped placementList
