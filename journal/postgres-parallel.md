@@ -30,6 +30,20 @@ A request's reads of the connector's own tables would make it conflict with its 
 
 The first two go by the functions' text. To notice a caught error as it happens would be exact, but PostgreSQL keeps no trace of it. An aborted subtransaction has an id only if it wrote, and `client_min_messages = debug5` tells only after the commit has been sent.
 
+## Why the default is one
+
+The application locks a parent row without changing it, inserts a child and commits. A request whose snapshot is older then gets the lock, with no error, and does not see the child. Under `READ COMMITTED` it would.
+
+| Way to make that safe | Why not |
+|---|---|
+| Look for `FOR UPDATE` in the source | The lock is in the application, and any `UPDATE` of the function takes it too |
+| Look at the row afterwards | The request's own lock overwrites the locker's `xmax` |
+| Watch `pg_locks` for a wait | The application may commit between the snapshot and the lock, and then nobody waits |
+| Run a request again, alone, if any other program has committed since its snapshot | This is sound, but was not built. A transaction has no cheap way to list those commits. And at 100 commits a second, a function of 10 ms would pass in one try of three, so all would end up alone where the gain is largest |
+| `READ COMMITTED`, with locks on the rows that a request names | No serial order, as above |
+
+So the operator decides, and [the manual](../docs/postgres.md#requests-side-by-side) puts the question first.
+
 ## Which request goes next
 
 The queue is in memory, and a connection takes a *run* of up to 50 requests in one `CALL`, which commits each apart and stops after 40 ms. A pipeline of statements would go on after a failure, and so break a tablet's order.

@@ -72,9 +72,14 @@ type Requests struct {
 }
 
 // Concurrency is how many requests may run at a time. r may be nil.
+//
+// More than one gains a factor of about two with a quick function, and nearly the number of connections with one that waits: 25 on 32.
+// It is off by default because a request then reads as of its start. If the application locks a row without changing it, in order to guard
+// others, a request that gets that lock next misses the application's work, and nothing in PostgreSQL tells. Raise it once one connection
+// falls behind, if the application has no such lock or updates that row too. See journal/postgres-parallel.md, "Why the default is one".
 func (r *Requests) Concurrency() int {
 	if r == nil || r.Connections == nil {
-		return 1 // more can change what a function sees of the application's work: journal/bugs/parallel-requests-miss-others-work.md
+		return 1
 	}
 	return *r.Connections
 }
