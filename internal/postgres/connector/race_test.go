@@ -376,9 +376,10 @@ func (r *race) markedHours(order client.Ref, marks map[string]int64) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hours := 0
+	wanted, _ := strconv.Atoi(order.ID) // any other id has had no requests
 	for sender, asked := range r.asked {
 		for _, id := range asked[:marks[sender]] {
-			if strconv.Itoa(id) == order.ID {
+			if id == wanted {
 				hours++
 			}
 		}

@@ -104,13 +104,15 @@ func (a *technician) sealed(i int) []byte {
 func (a *technician) verdicts() (verdicts []request.Verdict) {
 	a.s.t.Helper()
 	for i := range a.made {
+		var sealed []byte
 		a.s.eventually("a verdict", func() bool {
-			if a.sealed(i) == nil {
+			if sealed = a.sealed(i); sealed == nil {
 				must(a.s.t, a.SyncRecords(a.s.t.Context()))
+				sealed = a.sealed(i)
 			}
-			return a.sealed(i) != nil
+			return sealed != nil
 		})
-		v, err := request.OpenVerdict(a.made[i].Key, a.sealed(i))
+		v, err := request.OpenVerdict(a.made[i].Key, sealed)
 		must(a.s.t, err)
 		verdicts = append(verdicts, v)
 	}
