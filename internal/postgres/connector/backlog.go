@@ -85,11 +85,25 @@ func (s *session) decideBacklog(ctx context.Context, conn *pgx.Conn) error {
 	}
 }
 
+// firstRun returns the requests that may share a round trip. A condition is judged before that, and may rest on any earlier request.
+func firstRun(left []submission) []submission {
+	return left[:1+len(withoutConditions(left[1:]))]
+}
+
+// withoutConditions returns the requests before the first that mayRequire has to look at.
+func withoutConditions(left []submission) []submission {
+	at := slices.IndexFunc(left, func(s submission) bool { return len(s.conditions()) > 0 })
+	if at < 0 {
+		return left
+	}
+	return left[:at]
+}
+
 // decideEach decides new requests, or sets them aside.
 func (d *decider) decideEach(ctx context.Context, left []submission) error {
 	for len(left) > 0 {
 		d.metrics.oldestQueued.set(left[0].Came)
-		result, err := d.decide(ctx, left[:1], attempt{company: alone})
+		result, err := d.decide(ctx, firstRun(left), attempt{company: alone})
 		if err != nil {
 			return err
 		}
@@ -98,11 +112,27 @@ func (d *decider) decideEach(ctx context.Context, left []submission) error {
 	return nil
 }
 
+// replayRun returns how many of these it has decided in one round trip. Whatever has stopped the first, callPatiently meets it again.
+func (d *decider) replayRun(ctx context.Context, run []submission) int {
+	if len(run) < 2 {
+		return 0
+	}
+	result, _ := d.call(ctx, run, attempt{company: alone})
+	if result.done > 0 && !result.decided { // the last may wait
+		return result.done - 1
+	}
+	return result.done
+}
+
 // decideInTurn lets no request pass one that has to wait, whoever sent it.
 func (d *decider) decideInTurn(ctx context.Context, left []submission) error {
 	reported := false
 	for began := time.Now(); len(left) > 0; {
 		d.metrics.oldestQueued.set(left[0].Came)
+		if done := d.replayRun(ctx, withoutConditions(left)); done > 0 {
+			left = left[done:]
+			continue
+		}
 		decided, err := d.callPatiently(ctx, left[0], alone)
 		if err != nil && codeOf(err) != queryCanceled && !contended(codeOf(err)) {
 			return err

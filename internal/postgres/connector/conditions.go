@@ -13,12 +13,17 @@ import (
 // The nodes have checked that the author reads the region which the edit names, and have added the author's scopes.
 // The connector checks that the column is published in that region, or in another that those cover.
 
+// conditions returns those that are yet to be judged.
+func (s *submission) conditions() []request.Condition {
+	if s.Code != "" || s.Applied {
+		return nil
+	}
+	return request.Conditions([]byte(s.Edits))
+}
+
 // mayRequire reports whether a request's conditions are only on what its author can read now.
 func (d *decider) mayRequire(ctx context.Context, s submission) (bool, error) {
-	if s.Code != "" || s.Applied {
-		return true, nil
-	}
-	for _, c := range request.Conditions([]byte(s.Edits)) {
+	for _, c := range s.conditions() {
 		reads := func(region string) bool { return region == c.Region || auth.ScopesCover(s.Reads, region, c.Type) }
 		var shown bool
 		err := d.lookout.use(func(conn *pgx.Conn) (err error) {

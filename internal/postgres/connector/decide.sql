@@ -241,6 +241,6 @@ BEGIN
       RETURN;
     END IF;
     outcomes := outcomes || outcome;
-    EXIT WHEN outcome[1] = 'waits' AND plain OR clock_timestamp() > statement_timestamp() + :run_time;
+    EXIT WHEN outcome[1] = 'waits' AND (plain OR retrying) OR clock_timestamp() > statement_timestamp() + :run_time;
   END LOOP;
 END $$

@@ -96,10 +96,10 @@ func (s *session) gatherForgotten(ctx context.Context, cursor string, amend func
 		if err != nil {
 			return err
 		}
-		if err := inParallel(ctx, len(lacked), func(ctx context.Context, i int) error { return s.recallVerdict(ctx, &lacked[i]) }); err != nil {
+		if err := s.recallTurns(ctx, lacked); err != nil {
 			return err
 		}
-		if err := s.recallTurns(ctx, lacked); err != nil {
+		if err := inParallel(ctx, len(lacked), func(ctx context.Context, i int) error { return s.recallVerdict(ctx, &lacked[i]) }); err != nil {
 			return err
 		}
 		for i := range lacked {
@@ -131,6 +131,9 @@ func undecided(ctx context.Context, conn *pgx.Conn, submissions []submission) ([
 // recallVerdict gives a request the refusal or the turn that the cluster has for it. A refusal must stand, since its author may have
 // made the request again.
 func (s *session) recallVerdict(ctx context.Context, r *submission) error {
+	if r.Applied { // by its latest turn note, which no verdict passes
+		return nil
+	}
 	found, err := s.getRecord(ctx, record.Table{Region: r.Region, Type: request.VerdictType}, r.VerdictID)
 	if found == nil {
 		return err

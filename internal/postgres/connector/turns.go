@@ -144,7 +144,7 @@ WHERE (SELECT true FROM grouplog.request WHERE verdict_id = n.id) IS NULL`
 	return err
 }
 
-// recallTurns gives the requests that have no verdict what gatherTurns has found. One that was refused is decided again, in its turn.
+// recallTurns gives requests what gatherTurns has found. One that was refused, and has no verdict, is decided again, in its turn.
 func (s *session) recallTurns(ctx context.Context, submissions []submission) error {
 	const query = "SELECT DISTINCT ON (verdict_id) * FROM pg_temp.noted WHERE verdict_id = ANY ($1) ORDER BY verdict_id, turn DESC, applied"
 	rows, _ := s.conn.Query(ctx, query, verdictIDs(submissions))
@@ -152,7 +152,7 @@ func (s *session) recallTurns(ctx context.Context, submissions []submission) err
 	for i := range submissions {
 		r := &submissions[i]
 		at, found := slices.BinarySearchFunc(turns, r.VerdictID, func(t turn, id string) int { return strings.Compare(t.VerdictID, id) })
-		if found && r.Code == "" && r.Turn == 0 {
+		if found && r.Code == "" {
 			r.Turn, r.Applied = turns[at].Turn, turns[at].Applied
 		}
 	}
