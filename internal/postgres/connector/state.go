@@ -86,7 +86,8 @@ func (s *session) checkAgreement(ctx context.Context) error {
 	if err := s.verify(ctx); err != nil { // a restore would explain it
 		return err
 	}
-	return stopError{errors.New("the configuration is not the one that the database has: run `grouplog postgres init` to apply it")}
+	return stopError{errors.New("the configuration is not the one that the database has: use the file that was last applied, " +
+		"or run `grouplog postgres init` if this one is newer")}
 }
 
 func (s *session) agrees() bool {
