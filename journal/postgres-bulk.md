@@ -29,11 +29,27 @@ Overtaking in the connector is not enough, since each region's uploads keep thei
 | `DispatchBesideCopy` | 1,262 | 1,552 |
 
 Each is one run, since the machine was never quiet enough for more. The bulk update itself took 9.7 s to be published, against 7.9.
+On eight cores, the longest waits were 1,120 and 792 ms, in one run each.
 
 **Wrong guess:** that a session could still end at any change of the catalog. The seeded test with bulk has a table truncated every second or two. Each new session read the same large transactions again, and the slot stood still for the two minutes of the test's patience.
 The earlier design had that too, for one transaction that outlasts the time between two migrations. A session now goes on until the slot has passed the bulk that it had in hand. A migration is heeded that much later, but each read still checks the names that it uses.
 
 A stream that might count as a synchronous standby is reopened to move its slot. It used to start again from there, which would now repeat the whole backlog every two seconds. It starts after the last transaction that it has read.
+
+## Why the seeded race took 27 minutes
+
+Under the race detector, `TestBothSidesRaceBesideBulk` kept the connector behind for good. Its tablets work on during a fault, so each slow `resync` made the next one longer.
+**Wrong guess:** that the time went to the checks. A CPU profile showed an idle test, and one stack a second showed that it waited for these, which are all the product's:
+
+| Cause | Now |
+|---|---|
+| To find the photos below 2,500 orders, PostgreSQL chose a merge join. For its order it walked the steps' index, and compared each step with every key. The statement that ends such a cursor was running in more samples than all others together | `enable_mergejoin` is off for the connector's own statements |
+| Ten waiting updates of the same 6,000 orders were published ten times, each with 11,000 steps | A key waits once. Its part is read only when all the transactions that count on it are visible |
+| Each page of a copy gave bulk a turn, even a page of thirty photos. That table was truncated again before its copy had ended, and verdicts wait for all copies | They take turns by rows |
+
+The restore of PostgreSQL had not ended after 148 s, and then took 62. The whole test took 401 s, on a machine whose load was about 80. The three were not measured apart.
+In the other races a third of the time went to `resync`, whose replay made a round trip and a read of the cluster for each request. It now takes up to 50 at once, and reads no verdict that [a turn note](bugs/replay-passes-unpublished-verdicts.md) tells.
+Another third went to the test's own reading of every verdict three times after each fault. It reads each once.
 
 ## The first copy
 
@@ -91,4 +107,3 @@ The trial also asked for a published map of renamed fields, so that a new app sh
 
 - Many transactions of under a few hundred rows each are not bulk, and a dispatch waits for a backlog of them. So it does for deferred rows.
 - A request that changes thousands of rows is bulk, and its verdict waits its turn there.
-- With 11,000 steps under one order, PostgreSQL chose a nested loop for the photos below some thousand orders, which took a second for each page.

@@ -86,7 +86,23 @@ PL/pgSQL prepares each expression anew in each transaction. Putting the rare one
 pgbench waits for the disk at each commit, and the connector every 20 ms. The middle column includes reading the whole backlog first, and the publishing that is left at the end.
 
 **Those rates moved the backlog to the stream.** Behind 100,000 requests, one more had its verdict on the tablet in 0.56 s at most while the lock was slow. Once it was fast, that took up to 17 s, on four overloaded cores.
-So requests now get one connection while 2,000 verdicts wait to be published: 1.2 s at most, on three such cores. A trivial function's rate is therefore the publisher's, and has not been measured again on seven cores.
+So requests get one connection while too many verdicts wait to be published. With a fixed 2,000, that took 1.2 s at most, on three such cores.
+But a verdict takes three writes in turn, about 0.4 s, so 2,000 also bounded the rate at about 5,000 a second. The limit is now what has been published in the last 0.75 s, and a backlog is read ahead and parsed on four cores.
+
+| 100,000 trivial requests, three nodes, eight cores; one run each | Decided a second | From the start until published | pgbench |
+|---|--:|--:|--:|
+| 4 connections, before | 4,676 | 3,613 | 1,182, on a busy disk |
+| 4 connections, with both changes | 5,471 | 4,402 | 3,857 |
+| 8 connections, before | 4,689 | 3,574 | 5,539 |
+| 8 connections, with both changes | 5,000 | 4,042 | 5,125 |
+| 1 connection, before, with 20,000 requests | 2,435 | 1,882 | 1,033 |
+
+The rest of the machine was overloaded, and PostgreSQL's CPU for a request was half as much again as above. The middle column gains from both changes, and the first only from the pacing.
+Behind 100,000 requests, one more had its verdict on the tablet in 0.92 s at most on 4 connections, and in 0.72 s on one.
+
+**The 6,000 a second are missed.** A request costs 1.07 ms of CPU: 0.55 in PostgreSQL, of which 0.18 publishes, 0.30 in the three nodes and 0.23 in the connector. So eight cores allow 7,500.
+Two things run one at a time, by 1,000 samples of `pg_stat_activity` with 8 connections. Two deciders on average slept or queued for the lock of turns, and others spun, which is why 8 are no faster than 4.
+And the one connection that publishes was busy for 57% of the time in PostgreSQL alone, so that in 23% of the samples at most one decider ran.
 
 `BenchmarkHotRows` puts a fifth as many requests for three rows before the backlog. With the slow lock the others ran at 1,727 a second, or 1,827 if the rows were not named, against 2,040 without any. With the fast one, on four cores, those were 4,304 and 3,434.
 
@@ -112,5 +128,5 @@ Each run ended with every row, record and tablet as the work required. Only the 
 - The application may lock a parent row without changing it, to guard its children. A request that locks it next reads the children as of its own start. The manual says so.
 - A function that is replaced by one with `WHEN OTHERS` is noticed at the next run, so up to 140 ms later in a backlog.
 - Where all requests run alone, a slow one holds up the others for its whole time, up to 30 s. So does one that is slow and keeps conflicting.
-- A replay runs one request at a time. So do the requests that had no verdict when the database was restored.
+- A replay runs one request at a time, up to 50 in a round trip. So do the requests that had no verdict when the database was restored.
 - Beyond 256 MiB the backlog stays in the cluster, where nothing can pass it. After its start, a connector reads that much before it decides any.
