@@ -74,8 +74,19 @@ Such a page may be older than what the session has read since, for a change in t
 | Rows a second | 32,200, 33,300 | 41,600, 42,100 |
 | The connector's peak, in MiB | 111, 124 | 237, 245 |
 
-**The mark is missed.** At 81 µs a row, seven cores allow 86,000, and these runs used only 3.4 of them. What they waited for was not measured.
-The suspects are the window, which narrows when the cluster is slow, the one goroutine that packs, and other work on those cores. Reading by `ctid` and not by key might also save 10 µs a row.
+**Wrong guess:** that the cluster's path for imports was the limit. By a profile of blocking, the session waited for the cluster for 0.4 s of 8.5. Its one connection was busy for 60% of the time, mostly with placements.
+So in a type's first copy the readers now insert those, for the rows that have none. Any other row is read again by the session, and a lock keeps the two from inserting the same.
+
+| `FirstCopy` of 600,000 rows on eight cores, beside an overloaded machine | Rows a second, each run |
+|---|---|
+| The session inserts | 71,800, 71,100, 68,700, 67,600, 51,200, 32,500 |
+| **The readers insert** | 83,700, 78,300, 73,000 |
+| And the session waits only until a page is packed, not for its receipts, once 24 MiB wait for the sender | 84,500, 28,900, 25,100. Not kept |
+
+The runs below 60,000 fell in five minutes in which tasks waited for the shared disk about a third of the time. The second row has no run from then. With a million rows on ten cores, the first two gave 73,300 and 84,000.
+
+**The mark is missed.** A row costs 72 µs of CPU: 28 in the three nodes, 22 in PostgreSQL and 22 in the connector. So eight cores allow 111,000, and the best run used six.
+The session then waited for a third of the time for those 24 MiB, which hold three pages: each waits 60 ms for the witnesses, and is then packed for 33 ms, one at a time. Packing beside the witnesses' write is the next step.
 
 ## A changed configuration
 
