@@ -105,6 +105,7 @@ Two things run one at a time, by 1,000 samples of `pg_stat_activity` with 8 conn
 And the one connection that publishes was busy for 57% of the time in PostgreSQL alone, so that in 23% of the samples at most one decider ran.
 
 `BenchmarkHotRows` puts a fifth as many requests for three rows before the backlog. With the slow lock the others ran at 1,727 a second, or 1,827 if the rows were not named, against 2,040 without any. With the fast one, on four cores, those were 4,304 and 3,434.
+On eight cores, with 30,000 requests and 4 connections, all requests together ran at 6,503 a second beside named hot rows and 5,235 beside unnamed ones, against 6,432 without any. So a hot row costs about its own requests' time, and a fifth more if only the function knows of it.
 
 **Found by the seeded test,** on a slow machine: no two requests overlapped for two minutes. PostgreSQL scans a small table once it has been analysed, and then every two requests that write there conflict. So the function runs with `enable_seqscan` off.
 

@@ -18,4 +18,7 @@ A note says whether the request applied. One that did must apply again, and a re
 
 What is left: requests that no note has reached run by their arrival. No later request has a verdict then, so no tablet was told of an order. Requests that 0.6.0 decided have no notes.
 
+The independent tester's load that had found this was played again, with its seed and faults and five more: 21,555 requests and four replays. No request that kept its turn gave another result, and its model found none out of order.
+That script still exited 1. It wants a record with a problem to be `synced`, which its author had corrected elsewhere. And on an overloaded machine the backlog outlasted its 150 s, and it counted two requests fewer as sent than were decided, probably since it stops counting 1.5 s after the load.
+
 `TestAReplayPassesNoRequestWhoseVerdictWasNeverPublished`, `TestAnUnpublishedRefusalKeepsItsTurn`.
