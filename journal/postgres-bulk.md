@@ -48,6 +48,7 @@ Under the race detector, `TestBothSidesRaceBesideBulk` kept the connector behind
 | Each page of a copy gave bulk a turn, even a page of thirty photos. That table was truncated again before its copy had ended, and verdicts wait for all copies | They take turns by rows |
 
 The restore of PostgreSQL had not ended after 148 s, and then took 62. The whole test took 401 s, on a machine whose load was about 80. The three were not measured apart.
+Its twin on one connection took 950 s at a load of 120 to 240, on the same 22 cores.
 In the other races a third of the time went to `resync`, whose replay made a round trip and a read of the cluster for each request. It now takes up to 50 at once, and reads no verdict that [a turn note](bugs/replay-passes-unpublished-verdicts.md) tells.
 Another third went to the test's own reading of every verdict three times after each fault. It reads each once.
 

@@ -64,7 +64,8 @@ func (f *follower) withReaders(ctx context.Context, work func() error) error {
 				p.err = f.plan.Read(ctx, own.conn, p.refs, source.Values, func(rows []source.Row) (err error) {
 					part := aheadPart{rows: rows}
 					if p.first {
-						if part.placed, err = f.placeAhead(ctx, own, rows); err != nil {
+						part.placed, err = f.placeAhead(ctx, own, rows)
+						if err != nil {
 							return err
 						}
 					}

@@ -106,7 +106,8 @@ func (a *technician) verdicts() (verdicts []request.Verdict) {
 	for i := range a.made {
 		var sealed []byte
 		a.s.eventually("a verdict", func() bool {
-			if sealed = a.sealed(i); sealed == nil {
+			sealed = a.sealed(i)
+			if sealed == nil {
 				must(a.s.t, a.SyncRecords(a.s.t.Context()))
 				sealed = a.sealed(i)
 			}
