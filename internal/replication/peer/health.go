@@ -87,11 +87,9 @@ func (s *session) noteStamp(stamp uint64) {
 // judge runs once per pulse, and returns why the connection should end, if it should.
 func (s *session) judge() error {
 	received := s.sock.received.Swap(0)
-	stamp, limit, oldest := s.newestStamp.Load(), silentPulses, lateAfter
-	if s.peerStarved.Load() {
-		limit, oldest = patientPulses, starvedLateAfter
-	}
-	if overloaded := s.link.t.cfg.Overloaded; stamp == 0 || overloaded != nil && overloaded(s.link.node) {
+	t, stamp, limit := s.link.t, s.newestStamp.Load(), silentPulses
+	peerStarved := s.peerStarved.Load() || t.overloaded(s.link.node)
+	if peerStarved || stamp == 0 {
 		limit = patientPulses
 	}
 	s.silent++
@@ -105,7 +103,8 @@ func (s *session) judge() error {
 	// Clocks drift apart, so the quickest crossing is slowly forgotten.
 	age := clock.Since(s.since) - time.Duration(stamp+s.leastDelay.Add(int64(pulse/1000)))
 	s.lateBytes += received
-	if stamp == 0 || age < oldest {
+	// A machine that has no CPU to spare is late with the packets that it receives too.
+	if stamp == 0 || age < lateAfter || age < starvedLateAfter && (peerStarved || t.overloaded(t.cfg.Self)) {
 		s.late, s.lateBytes = 0, 0
 	} else if s.sock.awaitsNetwork() {
 		s.late++
@@ -190,8 +189,15 @@ func (l *link) wasSlow() bool {
 
 // Starved reports whether a node, which may be this one, has lately been short of CPU.
 func (t *Transport) Starved(node NodeID) bool {
+	if t.overloaded(node) {
+		return true
+	}
 	if s := t.session(node); s != nil {
 		return s.peerStarved.Load()
 	}
 	return node == t.cfg.Self && t.starved.Load()
+}
+
+func (t *Transport) overloaded(node NodeID) bool {
+	return t.cfg.Overloaded != nil && t.cfg.Overloaded(node)
 }

@@ -75,6 +75,29 @@ func TestAnOverloadedPeerMayBeSilentForLonger(t *testing.T) {
 	})
 }
 
+func TestALinkThatIsLateBecauseEitherEndIsOverloadedIsNotSlow(t *testing.T) {
+	for overloaded := range peer.NodeID(3) {
+		bubble.Test(t, func(t *testing.T) {
+			network := peertest.NewNetwork()
+			var nodes []*peer.Transport
+			for id := range peer.NodeID(2) {
+				config := network.Config(t, id+1)
+				config.Overloaded = func(node peer.NodeID) bool { return node == overloaded }
+				nodes = append(nodes, start(t, config))
+			}
+			nodes[0].Connect(2)
+			time.Sleep(5 * time.Second)
+			for delay := range 10 {
+				network.Distance(2, time.Duration(delay)*100*time.Millisecond)
+				time.Sleep(time.Second)
+			}
+			if slow := !nodes[0].SlowAt(2).IsZero(); slow != (overloaded == 0) {
+				t.Errorf("with node %d overloaded, the link is slow: %v", overloaded, slow)
+			}
+		})
+	}
+}
+
 // In a flood a node's goroutines wait longer and longer for a core, well before it has measured and announced its load.
 func TestANodeThatFallsBehindKeepsItsConnectionsAndIsJudgedAsUsualAfterwards(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

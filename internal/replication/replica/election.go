@@ -12,8 +12,6 @@ const (
 	// campaignStagger separates the voters' turns, so that they seldom split the vote.
 	campaignStagger    = 120 * time.Millisecond
 	minElectionTimeout = 200 * time.Millisecond
-	// starvedElection is how much longer votes may take among nodes that are short of CPU: about what the transport allows them.
-	starvedElection = 2 * time.Second
 	// deferredVoteLife covers the spread in when voters notice that a leader is gone.
 	deferredVoteLife = time.Second
 )
@@ -31,22 +29,16 @@ type election struct {
 }
 
 // electionTimeout is how long an election in progress is left alone. It needs two round trips and two fsyncs in a row, and grows with each
-// failure in case some other node's disk is the slow one.
-func (g *raftGroup) electionTimeout() time.Duration {
-	return minElectionTimeout<<min(g.election.attempts/2, 4) + 2*g.farthestVoter() + 4*min(g.h.writer.syncTime, time.Second)
-}
-
-// successionTimeout is how long the voters wait for the successor of a leader that has stepped down, as in a hand-over.
+// failure in case some other node's disk is the slow one. The successor of a leader that has stepped down is given as long.
 // A leader that is lost is not waited for, so this delays no failover.
-func (g *raftGroup) successionTimeout() time.Duration {
-	if slices.ContainsFunc(g.members.voters, func(id replicaID) bool { return g.h.cfg.Transport.Starved(id.node()) }) {
-		return g.electionTimeout() + starvedElection
-	}
-	return g.electionTimeout()
+func (g *raftGroup) electionTimeout() time.Duration {
+	return minElectionTimeout<<min(g.election.attempts/2, 4) + 2*g.farthestVoter() + 4*min(g.h.writer.syncTime, time.Second) + g.ifStarved(starvedElection)
 }
 
 // stagger leaves time for one voter's request to reach the next.
-func (g *raftGroup) stagger() time.Duration { return max(campaignStagger, g.farthestVoter()) }
+func (g *raftGroup) stagger() time.Duration {
+	return max(campaignStagger, g.farthestVoter(), g.ifStarved(starvedStep))
+}
 
 // candidates returns the live voters in the order in which they stand: the preferred first, and those that are short of CPU last.
 // Otherwise it depends on the shard, which spreads a dead node's shards over the others.
@@ -124,7 +116,7 @@ func (g *raftGroup) forgetLeader(delay time.Duration) {
 	g.advance()
 	g.scheduleCampaign(delay)
 	e := &g.election
-	if m := e.deferred; m != nil && g.h.now.Sub(e.deferredAt) < deferredVoteLife {
+	if m := e.deferred; m != nil && g.h.now.Sub(e.deferredAt) < deferredVoteLife+g.ifStarved(starvedElection) {
 		e.deferred = nil
 		g.receiveVoteRequest(m)
 	}
@@ -163,7 +155,7 @@ func (g *raftGroup) receiveVoteRequest(m *pb.Message) {
 // outranks breaks the tie with an equal rival that stood at the same moment, as two do that differ on who is alive.
 // If each granted the other's pre-vote, they would split the vote. It holds only briefly, since this replica may be unable to win.
 func (g *raftGroup) outranks(m *pb.Message, rival entryID) bool {
-	return g.role == raft.StatePreCandidate && g.h.now.Sub(g.election.stoodAt) < g.stagger() &&
+	return g.role == raft.StatePreCandidate && g.h.now.Sub(g.election.stoodAt) < g.stagger()+g.ifStarved(starvedElection) &&
 		m.GetTerm() == g.term+1 && rival == g.last() && g.id < replicaID(m.GetFrom())
 }
 
@@ -185,7 +177,7 @@ func (g *raftGroup) setRole(role raft.StateType, leader replicaID) {
 		g.election = election{}
 	} else if g.leader != 0 {
 		g.election.leaderless = g.h.now
-		g.scheduleCampaign(g.successionTimeout())
+		g.scheduleCampaign(g.electionTimeout())
 	}
 	g.role, g.leader = role, leader
 	g.h.groupCommit.rush(g.h.now)

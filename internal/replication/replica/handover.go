@@ -58,7 +58,7 @@ func (g *raftGroup) tickHandover() {
 	if g.h.health.slowDisk { // what is in flight may need that very disk to commit
 		g.tellSuccessor()
 	}
-	if ho := &g.lead.handover; ho.to != 0 && (g.h.now.After(ho.deadline) || !g.alive(ho.to)) {
+	if ho := &g.lead.handover; ho.to != 0 && (g.h.now.Sub(ho.deadline) > g.ifStarved(starvedElection) || !g.alive(ho.to)) {
 		g.raft.TransferLeader(uint64(g.id)) // naming itself cancels
 		*ho = handover{retryAt: g.h.now.Add(handoverPause)}
 		g.h.routingStale = true
@@ -144,7 +144,7 @@ func (h *Host) HandOver(ctx context.Context) error {
 // owesHandover reports whether the shard still needs this node, to hand over or to vote for its successor.
 func (g *raftGroup) owesHandover() bool {
 	if g.lead == nil {
-		return g.leader == 0 && g.h.now.Sub(g.election.leaderless) < handoverTimeout
+		return g.leader == 0 && g.h.now.Sub(g.election.leaderless) < handoverTimeout+g.ifStarved(starvedElection)
 	}
 	return g.hasBetterVoter()
 }

@@ -73,7 +73,12 @@ func (h *Host) judgeDisk() {
 		s.writeTime = took
 	}
 
-	if age > overdueWrite && h.outpacedByPeers(age) {
+	// A write's goroutine waits for a core after each system call, and that cannot be told from the disk's time.
+	onDisk := age
+	if h.starved {
+		onDisk -= starvedStep
+	}
+	if onDisk > overdueWrite && h.outpacedByPeers(onDisk) {
 		s.points = min(s.points+2, 2*slowPoints)
 	} else {
 		s.points = max(s.points-1, 0)

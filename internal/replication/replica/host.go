@@ -67,6 +67,7 @@ type Host struct {
 	deprioritized []NodeID           // these come last in peers
 	routingStale  bool
 	health        health
+	starved       bool // this node is short of CPU
 	draining      bool
 	unfit         string // see SetUnfit
 	elections     uint64
@@ -235,6 +236,7 @@ func (h *Host) runTicks() {
 }
 
 func (h *Host) tick() {
+	h.tickStarved()
 	h.tickHealth()
 	h.tickRoundTrips()
 	for _, g := range h.ordered {

@@ -33,6 +33,8 @@ type leadership struct {
 	admitting            bool // a replacement replica is being prepared
 	// inRun is set once a run has begun, until a member goes or comes.
 	inRun bool
+	// quorumLostAt is since when too few voters have been in reach, or zero.
+	quorumLostAt time.Time
 }
 
 // follower is the leader's view of another member.
@@ -84,6 +86,9 @@ func (h *Host) Propose(ctx context.Context, shard ShardID, data []byte) (accepte
 		}
 		if !g.mayChange() {
 			return false, nil // so that whoever stores an entry also knows the members that commit it
+		}
+		if !g.lead.quorumLostAt.IsZero() {
+			return false, nil // its outcome might never be known
 		}
 		if !h.hasRoom(int64(len(data)), false) {
 			return false, ErrNoRoom
@@ -146,9 +151,18 @@ func (g *raftGroup) keepsUp(id replicaID) bool {
 	return id == g.id || g.alive(id) && g.lead.follower(id).keepingUp
 }
 
-// checkQuorum steps down if too few voters can be reached, which frees the others to elect a new leader.
+// checkQuorum steps down if too few voters can be reached, which frees the others to elect a new leader. It first outwaits a connection
+// that is being replaced, since with a site gone each of the others is needed.
 func (g *raftGroup) checkQuorum() {
+	l := g.lead
 	if g.members.hasQuorum(g.alive) {
+		l.quorumLostAt = time.Time{}
+		return
+	}
+	if l.quorumLostAt.IsZero() {
+		l.quorumLostAt = g.h.now
+	}
+	if g.h.now.Sub(l.quorumLostAt) < cutOffTicks*tickInterval+g.ifStarved(starvedElection) {
 		return
 	}
 	// The first check marks every follower inactive, and the second acts on that.

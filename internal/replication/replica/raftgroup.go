@@ -16,6 +16,8 @@ const (
 	maxMessageBytes  = 1 << 20
 	maxInflightBytes = 4 << 20
 	maxInflightCount = 1024
+	// missedEntries is about what a busy shard commits in five seconds. They count as missed while the link to its leader is new.
+	missedEntries, newLink = 128, 2 * time.Second
 )
 
 // raftGroup is this node's replica of one shard. The host's lock guards it.
@@ -57,7 +59,7 @@ type raftGroup struct {
 	applyBegan time.Time
 	applyTime  time.Duration // of the last run
 	proposals  []proposal    // by index
-	// caughtUp is set once applied has reached goal, the first commit heard of since the start.
+	// caughtUp is set once applied has reached goal, the first commit heard of since the start, or since it missed many entries.
 	caughtUp bool
 	goal     uint64
 	// download is set from a snapshot's offer, and replacing from when it has a slot, until it is restored or has failed.
@@ -205,8 +207,10 @@ func (g *raftGroup) receiveHeartbeat(c heartbeat) {
 	if g.awaitsWitnesses() || g.forked {
 		return
 	}
-	if g.goal == 0 && c.term >= g.term && c.commit.term == c.term {
-		g.goal, g.h.routingStale = c.commit.index, true
+	// A replica that was cut off for long is no better than one that was down: its barriers would wait until it has caught up.
+	fellBehind := g.caughtUp && c.commit.index > g.applied.index+missedEntries && g.h.now.Sub(g.h.remote(c.replica.node()).readyAt) < newLink
+	if (g.goal == 0 || fellBehind) && c.term >= g.term && c.commit.term == c.term {
+		g.goal, g.caughtUp, g.h.routingStale = c.commit.index, g.caughtUp && !fellBehind, true
 		g.checkCaughtUp()
 	}
 	var commit uint64

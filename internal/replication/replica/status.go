@@ -72,7 +72,7 @@ func (h *Host) shardRouting(shard ShardID) shardRouting {
 // SlowDisk reports whether this node finds its disk much slower than its peers'.
 func (h *Host) SlowDisk() bool { return h.routing.Load().slowDisk }
 
-// CatchingUp reports whether this node has yet to apply much of what it missed while it was down. That takes all of its cores.
+// CatchingUp reports whether this node has yet to apply much of what it missed while it was down or cut off. That takes all of its cores.
 func (h *Host) CatchingUp() bool {
 	const manyEntries = 1000
 	return h.routing.Load().missed > manyEntries
