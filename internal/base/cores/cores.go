@@ -7,6 +7,7 @@ package cores
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -25,7 +26,13 @@ const (
 	// After calmPeriods without that, they are cut to as few as would have been at most this busy.
 	targetLoad  = 0.45
 	calmPeriods = 10
+	waitPeriods = 32
 )
+
+var meanWait atomic.Int64
+
+// Wait returns how long a ready goroutine has waited for a core, on average over Govern's last waitPeriods or so.
+func Wait() time.Duration { return time.Duration(meanWait.Load()) }
 
 // Govern sets GOMAXPROCS by the load until ctx ends. used returns the CPU time of the process so far.
 // alone is called in each period that has only one core, and may take until its end.
@@ -44,7 +51,9 @@ func Govern(ctx context.Context, used func() time.Duration, alone func(until tim
 		}
 		now, usedNow, inUse := clock.Now(), used(), g.inUse
 		runtime.Gosched()
-		g.observe(float64(usedNow-usedBefore)/float64(now.Sub(before)), clock.Since(now), gateFilled.Swap(false))
+		wait := clock.Since(now)
+		meanWait.Add(int64(wait-Wait()) / waitPeriods)
+		g.observe(float64(usedNow-usedBefore)/float64(now.Sub(before)), wait, gateFilled.Swap(false))
 		if g.inUse != inUse {
 			runtime.GOMAXPROCS(g.inUse)
 		}

@@ -37,6 +37,8 @@ type balancer struct {
 	firstAt, lastAt time.Time
 	silentSince     map[peer.NodeID]time.Time
 	returnedAt      map[peer.NodeID]time.Time
+	answeredAt      map[peer.NodeID]time.Time
+	fullAt          map[peer.NodeID]time.Time // when it last had no room
 	leaderRates     []float64
 	replicaRates    []float64
 	penalty         map[peer.NodeID]penalty
@@ -81,6 +83,7 @@ func (b *balancer) pause() time.Duration {
 func newBalancer(shards int, probation time.Duration) *balancer {
 	return &balancer{
 		probation: probation, silentSince: map[peer.NodeID]time.Time{}, returnedAt: map[peer.NodeID]time.Time{}, penalty: map[peer.NodeID]penalty{},
+		answeredAt: map[peer.NodeID]time.Time{}, fullAt: map[peer.NodeID]time.Time{},
 		leaderRates: make([]float64, shards), replicaRates: make([]float64, shards),
 	}
 }
@@ -89,6 +92,7 @@ func (c *Cluster) balanceRound(ctx context.Context, b *balancer) error {
 	view := c.View()
 	seen := c.gather(ctx, view)
 	now := clock.Now()
+	b.addLate(seen, c.transport.Alive, now)
 	led := seen.leaders(view)
 	b.observe(view, seen, led, now)
 	farSites := b.distances.observe(view, seen, now, b.probation)
@@ -132,11 +136,12 @@ func (b *balancer) observe(view *placement.View, seen reports, led []replica.Sha
 	elapsed := now.Sub(b.lastAt)
 	// A node that may not lead yet cannot take load from the others, so its idle CPU does not count.
 	b.pressures = pressures(view, func(id peer.NodeID) bool { return seen.up(id) && now.Sub(b.returnedAt[id]) > b.probation }, seen.busy)
+	pace, overloaded := b.weighRoom(seen, now)
 	for id, cpuPressure := range b.pressures {
-		b.penalty[id] = b.penalty[id].adjusted(cpuPressure, now, elapsed, b.probation)
+		b.penalty[id] = b.penalty[id].adjusted(cpuPressure, pace, now, elapsed, b.probation)
 	}
 	rates := seen.ratesSince(b.last, led, elapsed)
-	if seen.saturated(view) || now.Sub(b.firstAt) < 2*balanceEvery { // its first rates are mostly noise
+	if overloaded || seen.saturated(view) || now.Sub(b.firstAt) < 2*balanceEvery { // its first rates are mostly noise
 		level(rates)
 	}
 	for shard, rate := range rates {
@@ -186,7 +191,7 @@ func level(rates map[int]float64) {
 
 // workSince returns what a replica has done since an earlier report, if both are of one process.
 func (r report) workSince(before report, shard int) (_ work, known bool) {
-	if shard >= min(len(before.Work), len(r.Work)) || !before.Started.Equal(r.Started) {
+	if shard >= min(len(before.Work), len(r.Work)) || !before.Started.Equal(r.Started) || r.late || before.late {
 		return work{}, false
 	}
 	return work{r.Work[shard].Applied - before.Work[shard].Applied, r.Work[shard].Served - before.Work[shard].Served}, true
@@ -218,7 +223,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 		}
 		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.
 		trusted := clock.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
-		return n.Leads() && seen.up(id) && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
+		return n.Leads() && seen.up(id) && !seen[id].late && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
 			slices.ContainsFunc(led[shard].Members, func(m replica.Member) bool { return m.Node == id && m.Voter && m.Alive && m.Lag <= leaderLag })
 	})
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)

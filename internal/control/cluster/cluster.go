@@ -42,6 +42,8 @@ type Config struct {
 	Probation time.Duration
 	// Busy, if set, returns the share of this node's CPU that has been taken since the last call, and more if requests queue for it.
 	Busy func() float64
+	// CoreWait, if set, returns how long the node's goroutines have lately waited for a core, on average.
+	CoreWait func() time.Duration
 	// Disk measures the data folder's file system.
 	Disk func() (Disk, error)
 	// PublicExpires, if set, says when the certificate from a public CA runs out.
@@ -91,15 +93,12 @@ type Cluster struct {
 	mirror mirror
 	view   atomic.Pointer[placement.View]
 	usual  atomic.Pointer[func() (usual, successors []peer.NodeID)] // worked out when first needed
-	wake   chan struct{}                                            // asks for a pull now
+	puller *puller
 
 	isolated  atomic.Bool // see succession.go
 	ended     chan Ended
 	proof     atomic.Pointer[func() uint64] // see Proof. It is worked out when first needed after a change of settings
 	tellEnded func(context.Context, Ended) (map[string]bool, map[string]error)
-
-	pullMu   sync.Mutex
-	nextPull *pull // the pull that has not begun yet
 
 	access        access
 	met           sync.Map      // the ids of the peers that have been connected
@@ -114,7 +113,7 @@ func Open(config Config) (*Cluster, error) {
 	}
 	config.Probation = cmp.Or(config.Probation, defaultProbation)
 	id := config.Keyring.Identity()
-	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), wake: make(chan struct{}, 1), ended: make(chan Ended, 1), nextPull: newPull()}
+	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), ended: make(chan Ended, 1), puller: newPuller()}
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))

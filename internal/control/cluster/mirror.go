@@ -13,19 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
-	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
-)
-
-const (
-	pullEvery = 500 * time.Millisecond
-	// pullTimeout is nearly all the time for which tokens are trusted. Were a slow pull given up sooner, a busy node would never finish
-	// any, and would refuse every token. A barrier goes around a silent node by itself, and a pull from another node is hedged.
-	pullTimeout = 4 * time.Second
-	retryEvery  = 50 * time.Millisecond
 )
 
 // mirror is this node's copy of the meta shard's table. It never goes back. Only follow writes it.
@@ -35,105 +25,51 @@ type mirror struct {
 	changed chan struct{}
 
 	viewVersion uint64 // of the row that Cluster.view was read from
-
 }
 
 func mirrorPath(dir string) string { return filepath.Join(dir, "mirror") }
-
-// pull is one attempt to bring the mirror up to date.
-type pull struct {
-	done chan struct{}
-	err  error
-}
-
-func newPull() *pull { return &pull{done: make(chan struct{})} }
-
-func (c *Cluster) pullSoon() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
-
-// Refresh returns once this node's reads show every change that was committed before the call.
-// Concurrent calls share the work.
-func (c *Cluster) Refresh(ctx context.Context) error {
-	last := errors.New("no answer")
-	for {
-		c.pullMu.Lock()
-		next := c.nextPull
-		c.pullMu.Unlock()
-		c.pullSoon()
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("cannot reach a majority of the nodes that hold the cluster's settings (%v): %w", last, ctx.Err())
-		case <-next.done:
-		}
-		last = next.err
-		if last == nil {
-			return nil
-		}
-	}
-}
 
 func (c *Cluster) follow(ctx context.Context) error {
 	c.adoptView(&placement.View{})
 	c.adoptAccess(ctx)
 	timeout := pullTimeout
-	for ctx.Err() == nil {
-		c.pullMu.Lock()
-		this := c.nextPull
-		c.nextPull = newPull()
-		c.pullMu.Unlock()
-
-		began := clock.Now()
-		var u update
-		u, this.err = c.fetch(ctx, timeout)
-		if this.err == nil {
+	return c.puller.run(ctx, pullSource{
+		timeout: func(last error) time.Duration {
+			// A large table on a slow link needs longer, which cannot hurt once tokens are refused anyway.
+			if c.verifier.Current() {
+				timeout = pullTimeout
+			} else if errors.Is(last, context.DeadlineExceeded) && !c.host.Holds(placement.MetaShard) {
+				timeout = min(timeout+time.Second, 30*time.Second)
+			}
+			return timeout
+		},
+		fetch: c.fetch,
+		take: func(u update, began time.Time) (failed, fatal error) {
+			if !u.Founded {
+				return errors.Join(errors.New("the cluster is being founded"), c.proposeFounding(ctx)), nil
+			}
 			if err := c.absorb(ctx, u); err != nil {
-				return err
+				return nil, err
 			}
 			c.verifier.Confirm(began)
-		}
-		close(this.done)
-
-		// A large table on a slow link needs longer, which cannot hurt once tokens are refused anyway.
-		if c.verifier.Current() {
-			timeout = pullTimeout
-		} else if errors.Is(this.err, context.DeadlineExceeded) && !c.host.Holds(placement.MetaShard) {
-			timeout = min(timeout+time.Second, 30*time.Second)
-		}
-		if this.err != nil {
-			loops.Sleep(ctx, retryEvery)
-			continue
-		}
-		select {
-		case <-ctx.Done():
-		case <-c.wake:
-		case <-time.After(loops.OnGrid(pullEvery)):
-		}
-	}
-	return nil
+			return nil, nil
+		},
+	})
 }
 
 // fetch gets what the mirror lacks, as of a moment after the call.
-func (c *Cluster) fetch(ctx context.Context, timeout time.Duration) (u update, err error) {
+func (c *Cluster) fetch(ctx context.Context) (update, error) {
+	c.mirror.mu.RLock()
 	since := c.mirror.table.Index
+	c.mirror.mu.RUnlock()
 	if c.host.Holds(placement.MetaShard) {
-		u, err = c.readReplica(ctx, since)
-	} else {
-		u, err = hedged(ctx, timeout, func(ctx context.Context) (update, error) {
-			source, ok := c.metaSource()
-			if !ok {
-				return update{}, peer.ErrUnreachable
-			}
-			return call[update](ctx, c, source, methodPull, since)
-		})
+		return c.readReplica(ctx, since)
 	}
-	if err == nil && !u.Founded {
-		return u, errors.Join(errors.New("the cluster is being founded"), c.proposeFounding(ctx))
+	source, ok := c.metaSource()
+	if !ok {
+		return update{}, peer.ErrUnreachable
 	}
-	return u, err
+	return call[update](ctx, c, source, methodPull, since)
 }
 
 // metaSource picks a connected node that is likely to hold the meta shard.
@@ -167,6 +103,11 @@ func (c *Cluster) readReplica(ctx context.Context, since uint64) (update, error)
 // absorb puts an update into the mirror, and acts on it. An error stops the node.
 func (c *Cluster) absorb(ctx context.Context, u update) error {
 	m := &c.mirror
+	// Pulls overlap, so another may have brought some or all of this.
+	if u.Index < m.table.Index {
+		return nil
+	}
+	u.Changes = slices.DeleteFunc(u.Changes, func(ch change) bool { return ch.Index <= m.table.Index })
 	m.mu.Lock()
 	if u.Whole != nil {
 		m.table = u.Whole

@@ -35,7 +35,8 @@ const (
 type cpuPressure int
 
 const (
-	needed cpuPressure = iota // it has much more room than the others, which have little
+	needed  cpuPressure = iota // it has much more room than the others, which have little
+	likeAll                    // it has no room, and nor have the others
 	unloaded
 	loaded
 	short
@@ -93,16 +94,18 @@ type penalty struct {
 	keepUntil time.Time
 }
 
-func (b penalty) adjusted(s cpuPressure, now time.Time, elapsed, probation time.Duration) penalty {
+func (b penalty) adjusted(s cpuPressure, pace float64, now time.Time, elapsed, probation time.Duration) penalty {
 	seconds := min(elapsed, balanceEvery).Seconds()
 	if s == swamped {
 		seconds *= swampedFactor
 	}
 	switch {
 	case s >= short:
-		b.share, b.keepUntil = min(b.share+penaltyRise*seconds, mostPenalty), now.Add(penaltyKept*probation)
+		b.share, b.keepUntil = min(b.share+pace*penaltyRise*seconds, mostPenalty), now.Add(penaltyKept*probation)
 	case s == needed:
 		b.share = max(min(b.share, fullPenalty)-penaltyRise*seconds, 0)
+	case s == likeAll: // the usual leaders take least CPU in all
+		b.share = max(min(b.share, fullPenalty)-penaltyFall*seconds, 0)
 	case s == unloaded && now.After(b.keepUntil):
 		b.share = max(b.share-penaltyFall*seconds, 0)
 	}

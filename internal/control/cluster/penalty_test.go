@@ -27,6 +27,8 @@ type storm struct {
 	speed  map[peer.NodeID]float64
 	reads  map[peer.NodeID]float64 // in place of that
 	pace   time.Duration
+	// shake, if set, changes a node's report, and says whether it comes in time.
+	shake  func(id peer.NodeID, r *report) bool
 	random *rand.Rand
 }
 
@@ -67,9 +69,13 @@ func (s *storm) play(d time.Duration) (moved int) {
 		for _, n := range s.View.Nodes {
 			if s.Up(n.ID) {
 				noise := 0.1 * (s.random.Float64() - 0.5)
-				seen[n.ID] = report{Started: s.started[n.ID], Busy: s.busy(n.ID) + noise, Work: slices.Clone(s.work)}
+				r := report{Started: s.started[n.ID], Busy: s.busy(n.ID) + noise, Work: slices.Clone(s.work)}
+				if s.shake == nil || s.shake(n.ID, &r) {
+					seen[n.ID] = r
+				}
 			}
 		}
+		s.b.addLate(seen, s.Up, s.now)
 		for shard := int(placement.FleetShard); shard < len(led); shard++ {
 			holders := s.View.Placement[shard].Holders
 			for !s.Up(s.leaders[shard]) {
@@ -78,7 +84,7 @@ func (s *storm) play(d time.Duration) (moved int) {
 			led[shard].Leader = s.leaders[shard]
 		}
 		s.b.observe(s.View, seen, led, s.now)
-		for shard, to := range s.b.leaderMoves(s.View, seen, s.leaders, func(_ int, id peer.NodeID) bool { return s.Up(id) }) {
+		for shard, to := range s.b.leaderMoves(s.View, seen, s.leaders, func(_ int, id peer.NodeID) bool { return seen.up(id) }) {
 			s.leaders[shard], moved = to, moved+1
 		}
 	}

@@ -24,8 +24,9 @@ const (
 // report is what one node says of itself.
 type report struct {
 	Replicas    replica.Status
-	Work        []work  // since Started, by shard
-	Busy        float64 // see Cluster.Busy
+	Work        []work        // since Started, by shard
+	Busy        float64       // see Cluster.Busy
+	CoreWait    time.Duration `json:",omitempty"` // see Config.CoreWait
 	Health      Health
 	Files       FileHealth
 	Syncs       RecentSyncs
@@ -41,6 +42,8 @@ type report struct {
 	CertValid   bool // by the cluster's time
 	Disk        Disk
 	RoundTrips  map[peer.NodeID]time.Duration `json:",omitempty"` // to the nodes of other sites
+
+	late bool // it is an earlier round's
 }
 
 // work is one replica's load, in bytes.
@@ -163,6 +166,9 @@ func (c *Cluster) report() report {
 	r.Unchecked = c.Scrubbed != nil && !c.Scrubbed()
 	if r.Unchecked {
 		r.Health.Warnings = append(r.Health.Warnings, "checking its stored data for damage")
+	}
+	if c.config.CoreWait != nil {
+		r.CoreWait = c.config.CoreWait()
 	}
 	if c.Syncs != nil {
 		r.Syncs = c.Syncs()

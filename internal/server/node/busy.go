@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -17,14 +18,18 @@ type busyMeter struct {
 // coreTimes are the seconds of the cores that the process may run on.
 type coreTimes struct{ idle, total float64 }
 
-func newBusyMeter() *busyMeter { return &busyMeter{clock.Now(), cores.Used(), readCoreTimes()} }
+func newBusyMeter() *busyMeter {
+	return &busyMeter{at: clock.Now(), used: cores.Used(), cores: readCoreTimes()}
+}
 
 // read returns share, plus one for each 100 ms that requests have queued for a core. The share alone cannot tell a machine
 // that just keeps up from one that is far behind: both read about 0.9.
 func (m *busyMeter) read() float64 {
-	const queuesFrom, harmless = 0.7, 5 * time.Millisecond // below that share, a node keeps to few cores on purpose
+	const queuesFrom, harmless = 0.7, 5 * time.Millisecond
 	share, wait := min(m.share(), 1), cores.GateWait()
-	if share < queuesFrom {
+	// Below that share a node may keep to few cores on purpose. If it has all of them, its queue shows what the shares can miss,
+	// such as a virtual machine whose idle time is not its to use.
+	if share < queuesFrom && (cores.All == 1 || runtime.GOMAXPROCS(0) < cores.All) {
 		return share
 	}
 	return share + 10*max(wait-harmless, 0).Seconds()

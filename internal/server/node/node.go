@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -271,7 +272,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		config.PublicExpires = func() time.Time { return n.public.Certificate().Leaf.NotAfter }
 	}
 	if n.OwnsProcess && n.Busy == nil {
-		config.Busy = newBusyMeter().read
+		config.Busy, config.CoreWait = newBusyMeter().read, cores.Wait
 	}
 	config.IgnoredEpoch = n.IgnoredEpoch
 	n.Cluster, err = cluster.Open(config)
