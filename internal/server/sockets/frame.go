@@ -24,6 +24,7 @@ const (
 	aborted // as closed, with a reset
 
 	// From the worker:
+	ready  // it has started
 	ended  // the device will send no more
 	broken // a read or a write has failed
 )

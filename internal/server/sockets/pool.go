@@ -91,35 +91,63 @@ func (p *Pool) countRoomLocked() {
 
 // Take moves a connection to a worker, and calls freed once it takes no file in this process. Without room, it does neither.
 // No read or write may be under way, and the move clears the deadlines.
+//
+// It waits a while for a worker that is starting, but queues nothing for it: once that queue was full, the node's senders would wait too.
 func (p *Pool) Take(c *Conn, freed func()) {
+	deadline := clock.Now().Add(patience)
+	for starting := p.move(c, freed); starting != nil; starting = p.move(c, freed) {
+		select {
+		case <-starting.started:
+		case <-time.After(clock.Until(deadline)):
+			return
+		}
+	}
+}
+
+// move returns the worker that will have room, if that has yet to start.
+func (p *Pool) move(c *Conn, freed func()) (starting *worker) {
 	raw := c.Raw()
 	if p == nil || raw == nil {
-		return
+		return nil
 	}
 	c.moving.Lock()
 	defer c.moving.Unlock()
 	fd := -1
 	if err := raw.Control(func(own uintptr) { fd = duplicate(own) }); err != nil || fd < 0 {
-		return
+		return nil
 	}
-	m := p.place(passedFile{fd, freed})
+	m, starting := p.place(passedFile{fd, freed})
 	if m == nil {
 		_ = syscall.Close(fd) // it is open
-		return
+		return starting
 	}
 	c.moved.Store(m)
 	_ = c.Accepted.Close() // likewise
+	return nil
 }
 
-func (p *Pool) place(file passedFile) *movedConn {
+func (p *Pool) place(file passedFile) (m *movedConn, starting *worker) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	w := p.workerWithRoomLocked()
+	if w == nil {
+		return nil, nil
+	}
+	select {
+	case <-w.started:
+		return w.adopt(file), nil
+	default:
+		return nil, w
+	}
+}
+
+func (p *Pool) workerWithRoomLocked() *worker {
 	if p.closed {
 		return nil
 	}
 	// Filling one after another makes the fewest batches of a change.
 	if at := slices.IndexFunc(p.workers, func(w *worker) bool { return w.count() < p.perWorker }); at >= 0 {
-		return p.workers[at].adopt(file)
+		return p.workers[at]
 	}
 	if p.pause != nil || len(p.workers) == mostWorkers {
 		return nil
@@ -133,7 +161,7 @@ func (p *Pool) place(file passedFile) *movedConn {
 	}
 	p.workers = append(p.workers, w)
 	p.running.Go(func() { p.supervise(w) })
-	return w.adopt(file)
+	return w
 }
 
 func (p *Pool) supervise(w *worker) {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -18,7 +19,12 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	if len(os.Args) == 2 && os.Args[1] == "worker" {
+	if len(os.Args) >= 2 && os.Args[1] == "worker" {
+		for _, awaited := range os.Args[2:] {
+			for _, err := os.Stat(awaited); err != nil; _, err = os.Stat(awaited) {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
 		if err := Serve(); err != nil {
 			panic(err)
 		}
@@ -61,7 +67,9 @@ func (f *fixture) connect() (own *Conn, device *net.TCPConn) {
 
 func (f *fixture) move(own *Conn) {
 	f.freed.Add(1)
-	f.Take(own, f.freed.Done)
+	for tries := startPatience / patience; tries > 0 && own.moved.Load() == nil; tries-- { // its worker may be slow to start
+		f.Take(own, f.freed.Done)
+	}
 	if own.moved.Load() == nil {
 		f.t.Fatal("it has not moved")
 	}
@@ -252,14 +260,32 @@ func TestAFailedWorkerBreaksOnlyItsOwnConnections(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatIsSlowToStartBreaksNothingAndIsUsedOnceItHas(t *testing.T) {
+	t.Parallel()
+	f, goAhead := newFixture(t, 10), filepath.Join(t.TempDir(), "go")
+	f.config.Args = []string{"worker", goAhead}
+	own, device := f.connect()
+	f.Take(own, func() {})
+	must(t, passes(own, device, 1<<20))
+	slow := f.workers[0]
+	must(t, os.WriteFile(goAhead, nil, 0o600))
+	<-slow.started
+	own, device = f.moved()
+	must(t, passes(own, device, 1<<20))
+	if slow.count() != 1 {
+		t.Error("it has been replaced")
+	}
+}
+
 func TestWorkersThatKeepFailingLeaveConnectionsToTheNode(t *testing.T) {
 	f := newFixture(t, 10)
 	f.config.Args = []string{"-test.list=^$"} // it exits at once
-	f.moved()
-	f.running.Wait()
-	own, device := f.connect()
-	f.Take(own, func() { t.Error("its file was said to be free") })
-	must(t, passes(own, device, 10))
+	for range 2 {
+		own, device := f.connect()
+		f.Take(own, func() { t.Error("its file was said to be free") })
+		must(t, passes(own, device, 10))
+		f.running.Wait()
+	}
 	if f.Room() != 0 {
 		t.Errorf("there is room for %d", f.Room())
 	}

@@ -61,7 +61,8 @@ func Serve() error {
 		byNumber: map[uint32]*heldConn{}, byFile: map[int32]*heldConn{}, blocked: map[*heldConn]bool{}, events: make([]unix.EpollEvent, 256),
 		in: newFrameBuffer(), rights: make([]byte, unix.CmsgSpace(4*filesPerMessage)), scratch: make([]byte, receiveWindow),
 	}
-	err := h.openPoller()
+	h.out = frame{kind: ready}.appendTo(nil)
+	err := cmp.Or(h.openPoller(), h.tellNode())
 	for err == nil {
 		err = h.turn()
 	}

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 const supported = true
@@ -30,8 +33,12 @@ func startWorker(args []string) (*worker, error) {
 }
 
 func writeWithFiles(link *os.File, p []byte, fds []int) error {
-	for { // a socket with a timeout does not restart after a signal
-		if err := unix.Sendmsg(int(link.Fd()), p, unix.UnixRights(fds...), nil, unix.MSG_NOSIGNAL); err != unix.EINTR {
+	for deadline := clock.Now().Add(patience); ; {
+		switch err := unix.Sendmsg(int(link.Fd()), p, unix.UnixRights(fds...), nil, unix.MSG_NOSIGNAL); {
+		case err == unix.EINTR: // a socket with a timeout does not restart after a signal
+		case err == unix.ETOOMANYREFS && !passed(deadline): // this user has as many descriptors under way as a process may open
+			time.Sleep(gatherTime)
+		default:
 			return os.NewSyscallError("sendmsg", err)
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	maxQueued = 1 << 20
 	// patience is how long a worker may take no bytes, or take to exit, before it is killed.
 	patience = 5 * time.Second
+	// startPatience is how long it may take to start, which is long on a machine that is short of CPU or memory. It holds nothing yet.
+	startPatience = time.Minute
 )
 
 // worker is the node's side of one child process.
@@ -29,6 +31,8 @@ type worker struct {
 	// runtime's poller would be followed by one in the run queue, which would leave a worker a few megabytes a second.
 	link *os.File
 	wake chan struct{}
+	// started is closed once the process reads its link, or has ended.
+	started chan struct{}
 
 	mu       sync.Mutex
 	room     sync.Cond             // in queued
@@ -54,7 +58,7 @@ func closeAll(files []passedFile) {
 }
 
 func newWorker(process *exec.Cmd, link *os.File) *worker {
-	w := &worker{process: process, link: link, wake: make(chan struct{}, 1), conns: map[uint32]*movedConn{}}
+	w := &worker{process: process, link: link, wake: make(chan struct{}, 1), started: make(chan struct{}), conns: map[uint32]*movedConn{}}
 	w.room.L = &w.mu
 	return w
 }
@@ -120,8 +124,14 @@ func (w *worker) run() error {
 			kill()
 		}
 	})
-	w.receive()
+	starting := time.AfterFunc(startPatience, kill)
+	started := sync.OnceFunc(func() {
+		starting.Stop()
+		close(w.started)
+	})
+	w.receive(started)
 	w.abandon()
+	started()
 	kill()
 	sending.Wait()
 	overdue.Stop()
@@ -170,7 +180,7 @@ func (w *worker) write(frames []byte, files []passedFile) error {
 	return err
 }
 
-func (w *worker) receive() {
+func (w *worker) receive(started func()) {
 	for in := newFrameBuffer(); ; {
 		n, err := w.link.Read(in.space())
 		if err != nil {
@@ -178,9 +188,12 @@ func (w *worker) receive() {
 		}
 		w.mu.Lock()
 		in.take(n, func(f frame, payload []byte) {
-			if f.kind == closed {
+			switch f.kind {
+			case ready:
+				started()
+			case closed:
 				delete(w.conns, f.conn)
-			} else {
+			default:
 				w.conns[f.conn].hearLocked(f, payload)
 			}
 		})
