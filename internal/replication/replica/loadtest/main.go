@@ -33,6 +33,8 @@ var (
 	linger    = flag.Duration("linger", 0, "Config.Linger")
 	duration  = flag.Duration("duration", 10*time.Second, "how long to measure")
 	fault     = flag.String("fault", "", "kill or pause node 1 halfway, and report the longest outage of any shard")
+	crowded   = flag.Int("crowd", 0, "goroutines on each node that compete for its cores")
+	heap      = flag.Int("heap", 0, "with a crowd, MiB of pointers that each collection follows")
 	profile   = flag.String("profile", "", "write node 2's CPU profile to this file")
 
 	// The parent sets these for the nodes.
@@ -45,7 +47,7 @@ var (
 type result struct {
 	CPU                 time.Duration
 	Proposals, Barriers []time.Duration
-	Switches            int64
+	Switches, Turns     int64
 	Failed              int
 	Syncs, Elections    uint64
 	// Led holds when this node last began to lead each shard.
@@ -157,6 +159,7 @@ func report(results []result, struck time.Time) {
 	var outage time.Duration
 	for _, r := range results {
 		all.CPU, all.Switches, all.Failed = all.CPU+r.CPU, all.Switches+r.Switches, all.Failed+r.Failed
+		all.Turns += r.Turns
 		all.Syncs, all.Elections = all.Syncs+r.Syncs, all.Elections+r.Elections
 		all.Proposals, all.Barriers = append(all.Proposals, r.Proposals...), append(all.Barriers, r.Barriers...)
 		for _, at := range r.Led {
@@ -171,6 +174,9 @@ func report(results []result, struck time.Time) {
 	fmt.Printf(", %.0f fsync/s/node, %.1f MB/s, %d elections, %d failed%s%s", float64(all.Syncs)/seconds/count,
 		float64(len(all.Proposals)**size)/seconds/1e6, all.Elections, all.Failed,
 		percentiles("propose", all.Proposals), percentiles("barrier", all.Barriers))
+	if *crowded > 0 {
+		fmt.Printf(", the crowd's turns %.0f/s/node", float64(all.Turns)/seconds/count)
+	}
 	if !struck.IsZero() {
 		fmt.Printf(", outage %v", outage.Round(time.Millisecond))
 	}

@@ -84,6 +84,7 @@ type load struct {
 	transport *peer.Transport
 	counters  []counter
 	measuring atomic.Bool
+	crowd     crowd
 
 	mu sync.Mutex
 	result
@@ -116,6 +117,9 @@ func runNode() error {
 	if _, err := parent.ReadString('\n'); err != nil {
 		return err
 	}
+	if *crowded > 0 {
+		l.crowd.start()
+	}
 	go offer(*proposals, l.propose)
 	go offer(*barriers, l.barrier)
 	for range *workers {
@@ -144,7 +148,7 @@ func (l *load) measure() error {
 		}
 	}
 	cpu, switches := usage()
-	before := l.host.Status()
+	before, turns := l.host.Status(), l.crowd.turns.Load()
 	l.measuring.Store(true)
 	time.Sleep(*duration)
 	l.measuring.Store(false)
@@ -154,6 +158,7 @@ func (l *load) measure() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.CPU, l.Switches = cpuAfter-cpu, switchesAfter-switches
+	l.Turns = l.crowd.turns.Load() - turns
 	l.Syncs, l.Elections = after.Syncs-before.Syncs, after.Elections-before.Elections
 	return json.NewEncoder(os.Stdout).Encode(l.result)
 }
