@@ -107,8 +107,8 @@ func (h *Host) shedLeaders() {
 		return cmp.Or(cmp.Compare(a.eligibility, b.eligibility), cmp.Compare(load(a), load(b))) < 0
 	}
 	for _, g := range slices.Backward(h.ordered) {
-		// The pause after a failure is for proposals, and a tie-breaker takes none.
-		if g.lead == nil || g.lead.handover.to != 0 || h.now.Before(g.lead.handover.retryAt) && !h.cfg.TieBreaker {
+		// The pause after a failure is for proposals. A tie-breaker takes none, and a node that stops would leave the shard to an election.
+		if g.lead == nil || g.lead.handover.to != 0 || h.now.Before(g.lead.handover.retryAt) && !h.cfg.TieBreaker && !h.stopping {
 			continue
 		}
 		var best *remote
@@ -136,7 +136,9 @@ func (h *Host) SetDraining(draining bool) {
 // HandOver drains this node and waits until it leads nothing that another node could.
 func (h *Host) HandOver(ctx context.Context) error {
 	h.SetDraining(true)
+	defer func() { _ = h.locked(func() { h.stopping = false }) }() // a stopped host leads nothing
 	return h.until(ctx, func() (bool, error) {
+		h.stopping = true
 		return !slices.ContainsFunc(h.ordered, (*raftGroup).owesHandover), nil
 	})
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
@@ -20,6 +22,22 @@ func TestHandoversAreCountedApartFromElections(t *testing.T) {
 		c.kill(next)
 		if elected := c.leader(0).Status(); elected.Elections == 0 || elected.Handovers != 0 {
 			t.Errorf("after an election the counts are %+v", elected)
+		}
+	})
+}
+
+func TestANodeThatStopsTriesAgainAtOnceAfterAHandOverFails(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1, nil)
+		leader, before := c.leader(0), c.elections()
+		time.Sleep(time.Second)
+		stalled := time.Now().Add(handoverTimeout + 500*time.Millisecond)
+		c.onSync(func(NodeID) { time.Sleep(time.Until(stalled)) })
+		_ = c.propose(leader.self, "stalled", time.Millisecond) // the hand-over waits for its commit
+		ctx, cancel := context.WithTimeout(c.ctx, handoverPause)
+		defer cancel()
+		if err := leader.HandOver(ctx); err != nil || c.elections() != before {
+			t.Errorf("after %d elections: %v", c.elections()-before, err)
 		}
 	})
 }

@@ -69,6 +69,7 @@ type Host struct {
 	health        health
 	starved       bool // this node is short of CPU
 	draining      bool
+	stopping      bool   // HandOver is waiting
 	unfit         string // see SetUnfit
 	elections     uint64
 	handovers     uint64
