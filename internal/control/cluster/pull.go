@@ -121,7 +121,8 @@ func (p *puller) run(ctx context.Context, source pullSource) error {
 			}
 			if r.err == nil {
 				var fatal error
-				if r.err, fatal = source.take(r.update, r.began); fatal != nil {
+				r.err, fatal = source.take(r.update, r.began)
+				if fatal != nil {
 					return fatal
 				}
 			}
