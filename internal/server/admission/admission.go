@@ -66,6 +66,7 @@ type Control struct {
 	watching         bool // a check of the links is due
 	cutOff           int64
 
+	room                 waitingRoom
 	retries, bulkRetries retries
 	handshaking          decayingCount // devices that were let in, and whose requests are on their way
 }
@@ -108,6 +109,7 @@ func newControl(memory int64, cores int, limits Limits) *Control {
 		tablets:        slotPool{bulkheads: map[uint64]*bulkhead{}},
 		batches:        slotPool{bulkheads: map[uint64]*bulkhead{}},
 		watched:        map[*Ticket]struct{}{},
+		room:           waitingRoom{size: int(min(connections.size/2, memory/8/heldBytes)), letIn: retries{leastRate: float64(10 * cores)}},
 		retries:        retries{leastRate: float64(30 * cores)},
 		bulkRetries:    retries{leastRate: float64(10 * cores)},
 	}

@@ -7,7 +7,7 @@ func gauge(name, help string) *prometheus.Desc {
 }
 
 var (
-	sizeGauge     = gauge("size", "Size of an admission budget: a count for connections, handshakes, slots, large commits, log reads, forwards, live replies and their turns, and otherwise bytes.")
+	sizeGauge     = gauge("size", "Size of an admission budget: a count for connections, the waiting room, handshakes, slots, large commits, log reads, forwards, live replies and their turns, and otherwise bytes.")
 	usedGauge     = gauge("used", "How much of an admission budget is taken.")
 	waitingGauge  = gauge("waiting", "Requests that wait for a share of an admission budget.")
 	cutOffCounter = prometheus.NewDesc("grouplog_slow_links_cut_total", "Requests that were cut off because their links had stalled, or were the slowest of too many slow ones.", nil, nil)
@@ -37,6 +37,7 @@ func (c *Control) Collector() prometheus.Collector {
 				size, used, waiting = size+b.calls.size, used+b.calls.used.Load(), waiting+b.calls.waiting.Load()
 			}
 		}
+		emit("waiting_room", int64(c.room.size), int64(len(c.room.held)), 0)
 		emit("forwards", size, used, waiting)
 		emit("requests", c.maxBuffers, c.buffers, 0)
 		emit("bulk", c.bulk.size, c.bulk.used, 0)

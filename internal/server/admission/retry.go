@@ -20,6 +20,7 @@ type retries struct {
 	next      int
 	served    tally
 	due       tally // when those that were refused will be back
+	held      int   // those that wait on the node, and come before them
 }
 
 // arrive notes a device, and returns the share of the latest arrivals that have waited longer.
@@ -42,9 +43,9 @@ func (r *retries) rate(now time.Time, seconds int64) float64 {
 	return max(r.served.mean(now, seconds), float64(r.served.in(now.Unix())), r.leastRate)
 }
 
-// backlog is how long it would take to serve all that have been refused and are not back yet.
+// backlog is how long it would take to serve all that are held, or have been refused and are not back yet.
 func (r *retries) backlog(now time.Time) time.Duration {
-	var away int64
+	away := int64(r.held)
 	for s := now.Unix() + 1; s <= now.Add(latestRetry).Unix(); s++ {
 		away += r.due.in(s)
 	}

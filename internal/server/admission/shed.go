@@ -33,16 +33,21 @@ func (d decayingCount) at(now time.Time) float64 {
 	return d.count * math.Exp(-now.Sub(d.when).Seconds()/handshakeTime.Seconds())
 }
 
-// pressureLocked rises from 0 to 1 as the queue grows from short to long, or as requests fill the last quarter of their memory.
-// Requests in the slots wait for each other too, so all but the first eighth of those count as queued. But on a node with CPU to
+// queuedLocked counts the requests that wait for others, and is negative while more could be worked on.
+// Requests in the slots wait for each other too, so all but the first eighth of those count. But on a node with CPU to
 // spare they wait for other nodes, as they would anywhere.
-func (c *Control) pressureLocked(now time.Time) float64 {
-	var queue float64 // seconds
+func (c *Control) queuedLocked() int {
 	working := c.slots / 8
 	if c.SpareCPU() {
 		working = c.slots
 	}
-	if queued := c.tablets.queue.Len() + c.tablets.used - working; queued > 0 {
+	return c.tablets.queue.Len() + c.tablets.used - working
+}
+
+// pressureLocked rises from 0 to 1 as the queue grows from short to long, or as requests fill the last quarter of their memory.
+func (c *Control) pressureLocked(now time.Time) float64 {
+	var queue float64 // seconds
+	if queued := c.queuedLocked(); queued > 0 {
 		rate := c.retries.rate(now, 3)
 		// Those let in faster than the node serves will lengthen the queue once their handshakes are over.
 		queue = float64(queued)/rate + max(c.handshaking.at(now)/rate-handshakeTime.Seconds(), 0)
@@ -61,11 +66,11 @@ func (c *Control) ShedEarly(waited time.Duration, serving bool) error {
 	defer c.mu.Unlock()
 	now := clock.Now()
 	older, pressure := c.retries.arrive(waited), c.pressureLocked(now)
-	if !serving && c.handshaking.at(now) >= fewHandshakes || waited == 0 && c.CatchingUp() {
+	if !serving && c.handshaking.at(now) >= fewHandshakes || waited == 0 && c.CatchingUp() || serving && c.behindRoomLocked(now, waited) {
 		pressure = 1
 	}
 	if pressure <= 0 || waited > 0 && admits(older, pressure) {
-		c.handshaking = decayingCount{c.handshaking.at(now) + 1, now}
+		c.letInLocked(now)
 		return nil
 	}
 	return c.refuseEarlyLocked(now, waited, older)
@@ -97,7 +102,7 @@ func (c *Control) Shed(waited time.Duration) error {
 	defer c.mu.Unlock()
 	now := clock.Now()
 	older := c.retries.arrive(waited)
-	if !admits(older, c.pressureLocked(now)) {
+	if !admits(older, c.pressureLocked(now)) || c.behindRoomLocked(now, waited) {
 		return c.retries.refuse(now, older, nodeIsFull)
 	}
 	return nil

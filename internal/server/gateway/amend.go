@@ -114,7 +114,7 @@ func readAmendHeader(in *bufio.Reader, limit uint64) (size int64, _ error) {
 	return int64(claimed), nil
 }
 
-// readAmendment does for an amendment what accept does for a request.
+// readAmendment does for an amendment what accept does for a request, but sheds none: the device would only come back as a reconnect.
 func (l *liveReply) readAmendment(in *bufio.Reader) error {
 	size, err := readAmendHeader(in, wire.MaxRequestSize)
 	if err != nil {
@@ -125,13 +125,7 @@ func (l *liveReply) readAmendment(in *bufio.Reader) error {
 		return err
 	}
 	l.request.Live, l.request.HeadsOnly = true, l.dialect.headsOnly
-	if l.uploadsSize == 0 && len(l.request.Tables) == 0 {
-		return nil
-	}
-	if err := l.budgets.Shed(0); err != nil {
-		return err
-	}
-	return l.shedForLeader()
+	return nil
 }
 
 // changeTables takes the amendment's tables from their audiences, and puts those that stay at their numbers in the request.

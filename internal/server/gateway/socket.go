@@ -31,6 +31,7 @@ type socket struct {
 	visitor  *admission.Visitor
 	release  func()       // gives its place to another connection
 	hinted   atomic.Bool  // its handshake had an admission hint, so the tablet library itself is at the other end
+	holdable atomic.Bool  // that library waits in a queue for as long as it is told to
 	admitted atomic.Bool  // it was let in before its handshake, and has not made its first request yet
 	silenced atomic.Bool  // TLS may add nothing: it was shed before its handshake, a write has failed, or the device has gone
 	queued   atomic.Int64 // nanoseconds that the handshake waited

@@ -11,14 +11,17 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/admission"
 )
 
 // A node that has devices asks the others how they are, to know where to send them. An idle cluster asks nothing.
 
 const (
 	loadMethod = "gateway-load.v1"
-	// It asks at each check while it is crowded or stopping, or a node is absent.
+	// It asks at each check while it is crowded, holding devices or stopping, or a node is absent.
 	calmSurveys = 5 * time.Second
+	// busyWait is added to the waits on a node that is busy, and so would have a queue as soon as others sent it their devices.
+	busyWait = time.Second
 )
 
 // A load is what a node says of itself.
@@ -26,6 +29,7 @@ type load struct {
 	Open   bool                    `json:"open"` // it takes live replies
 	Fill   float64                 `json:"fill"` // of its room for them
 	Live   int                     `json:"live"`
+	Waits  admission.Waits         `json:"waits,omitzero"`
 	Absent []peer.NodeID           `json:"absent,omitempty"` // those that it does not hear from
 	Syncs  map[replica.ShardID]int `json:"syncs,omitempty"`  // see demand
 }
@@ -45,7 +49,7 @@ func (g *Gateway) tellLoad(context.Context, peer.NodeID, struct{}) (load, error)
 
 func (g *Gateway) ownLoad() load {
 	open := !g.stopping.Load() && !g.host.CatchingUp() && !g.host.SlowDisk() && HasQuorum(g.cluster, g.transport)
-	return load{open, g.budgets.LiveFill(), g.crowd.size(), g.absent(), g.demand.read()}
+	return load{open, g.budgets.LiveFill(), g.crowd.size(), g.budgets.Waits(), g.absent(), g.demand.read()}
 }
 
 func (g *Gateway) absent() (nodes []peer.NodeID) {
@@ -58,13 +62,32 @@ func (g *Gateway) absent() (nodes []peer.NodeID) {
 }
 
 func (g *Gateway) surveyIfDue(ctx context.Context) {
-	if g.crowd.size() == 0 && !g.demand.grown.Load() {
+	holding := g.budgets.Waits().Ordinary > 0
+	if g.crowd.size() == 0 && !g.demand.grown.Load() && !holding {
 		return
 	}
-	if clock.Since(g.survey.Load().at).Abs() >= calmSurveys || g.stopping.Load() || g.budgets.LiveFill() > crowdedFill || len(g.absent()) > 0 {
+	defer func() { g.budgets.SetWaitsElsewhere(g.waitsElsewhere()) }()
+	if clock.Since(g.survey.Load().at).Abs() >= calmSurveys || holding || g.stopping.Load() || g.budgets.LiveFill() > crowdedFill || len(g.absent()) > 0 {
 		g.demand.grown.Store(false)
 		g.takeSurvey(ctx)
 	}
+}
+
+// waitsElsewhere returns the mean of the other nodes that serve devices. One that is too busy to answer counts with its last word.
+func (g *Gateway) waitsElsewhere() (mean admission.Waits) {
+	nodes, loads := g.otherNodes(seat{}), g.survey.Load().loads
+	if len(nodes) == 0 {
+		return admission.Waits{Urgent: time.Hour, Ordinary: time.Hour}
+	}
+	for _, n := range nodes {
+		there, extra := loads[n.ID].Waits, time.Duration(0)
+		if g.cluster.Busy(n.ID) > pressed || !loads[n.ID].Open {
+			extra = busyWait
+		}
+		mean.Urgent += (there.Urgent + extra) / time.Duration(len(nodes))
+		mean.Ordinary += (there.Ordinary + extra) / time.Duration(len(nodes))
+	}
+	return mean
 }
 
 func (g *Gateway) takeSurvey(ctx context.Context) {

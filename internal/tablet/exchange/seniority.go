@@ -12,7 +12,7 @@ import (
 // overloadEnds is how long after its last refusal a client takes an overload to be over. It outlasts any time to return.
 const overloadEnds = 2 * time.Minute
 
-// seniority is how long a client has been sent away by overloaded nodes. They let in first those who have waited longest.
+// seniority is how long a client has been held or sent away by overloaded nodes. They let in first those who have waited longest.
 type seniority struct {
 	first, last time.Time
 	heardLive   time.Time // when a live reply last had a frame for it
@@ -37,7 +37,7 @@ func (s *seniority) waited(now time.Time) time.Duration {
 // a fraction of what a device does that has been away.
 func (s *seniority) claimed(now time.Time) time.Duration {
 	if now.Sub(s.heardLive) <= overloadEnds {
-		return s.waited(now) + overloadEnds
+		return s.waited(now) + wire.HeadStart
 	}
 	return s.waited(now)
 }
@@ -65,7 +65,11 @@ func (c *Client) waited() time.Duration {
 	return c.seniority.waited(time.Now())
 }
 
+// claimed gives a head start also to a client whose shared pool is in use. That is a back office, for whose writes live devices wait.
 func (c *Client) claimed() time.Duration {
+	if c.options.Pool != &c.own && c.options.Pool.usedWithin(overloadEnds) {
+		return c.waited() + wire.HeadStart
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.seniority.claimed(time.Now())

@@ -84,7 +84,7 @@ func relay(ctx context.Context, address string, from *bufio.Reader, to io.Writer
 }
 
 // secure stands in for the handshake, which the browser makes only for a request. No edit is sealed before it has succeeded.
-func (*Client) secure(ctx context.Context, dialled *conn) (net.Conn, error) {
+func (*Client) secure(ctx context.Context, dialled *conn, _ func()) (net.Conn, error) {
 	err := ping(ctx, dialled.address, "cors")
 	if err == nil {
 		return dialled.link, nil
