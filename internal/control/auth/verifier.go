@@ -83,23 +83,25 @@ type Verifier struct {
 	Directory *Directory
 
 	policy    atomic.Pointer[Policy]
-	until     atomic.Pointer[time.Time] // nil: the policy never goes stale
+	until     atomic.Pointer[time.Time]     // nil: the policy never goes stale
+	confirmed atomic.Pointer[chan struct{}] // is closed by the next Confirm
 	refresh   func(context.Context) error
 	validator *jwt.Validator
 
 	mu      sync.Mutex
-	watches map[*Grant]context.CancelCauseFunc
+	watches map[*Grant]watch
 	stale   *time.Timer
 	lapsed  time.Time
 }
 
 // NewVerifier returns a Verifier that accepts the tokens signed by keys.
 func NewVerifier(keys ...Key) *Verifier {
-	v := &Verifier{Time: ownClock, watches: map[*Grant]context.CancelCauseFunc{}, refresh: func(context.Context) error { return nil }}
+	v := &Verifier{Time: ownClock, watches: map[*Grant]watch{}, refresh: func(context.Context) error { return nil }}
 	v.validator = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute), jwt.WithTimeFunc(func() time.Time {
 		_, latest := v.Time()
 		return latest
 	}))
+	v.confirmed.Store(new(make(chan struct{})))
 	v.SetPolicy(&Policy{Keys: keys})
 	return v
 }
@@ -132,6 +134,7 @@ func (v *Verifier) Confirm(at time.Time) {
 		return
 	}
 	v.until.Store(&until)
+	close(*v.confirmed.Swap(new(make(chan struct{}))))
 	if v.stale != nil {
 		v.stale.Stop()
 	}
@@ -191,8 +194,13 @@ func (v *Verifier) checkStillAllowed(g *Grant) error {
 	if !v.Current() {
 		return errStale
 	}
+	return v.checkPolicy(g)
+}
+
+// checkPolicy is checkStillAllowed by the policy as it stands, however old.
+func (v *Verifier) checkPolicy(g *Grant) error {
 	if g.signIn != nil {
-		if err := v.checkStillAllowed(g.signIn); err != nil {
+		if err := v.checkPolicy(g.signIn); err != nil {
 			return err
 		}
 	}

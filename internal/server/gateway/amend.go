@@ -75,6 +75,9 @@ func (l *liveReply) amend(in *bufio.Reader) ([]int, error) {
 	if _, err := readAmendHeader(in, 0); err != nil {
 		return nil, err
 	}
+	if err := l.sitOutPause(0, wire.WaitingHeartbeat); err != nil {
+		return nil, err
+	}
 	if err := l.sendQueued(); err != nil {
 		return nil, err
 	}

@@ -95,7 +95,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 	c.running.Go(func() { loops.Every(ctx, checkPeriod, nil, g.surveyIfDue) })
 	c.running.Go(func() { loops.Every(ctx, spreadPeriod, nil, g.spread) })
-	cutOff, known := 0, roster{}
+	cutOff, paused, known := 0, 0, roster{}
 	loops.Every(ctx, checkPeriod, nil, func(context.Context) {
 		for _, f := range c.feeds {
 			f.check()
@@ -108,6 +108,11 @@ func (g *Gateway) Run(ctx context.Context) {
 				l.end(errCutOff)
 			}
 		}
+		paused++
+		if !g.paused() {
+			paused = 0
+		}
+		g.endLongPause(paused)
 		if now := rosterOf(g.cluster); now != known {
 			known = now
 			for _, l := range c.all() {

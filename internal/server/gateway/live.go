@@ -38,6 +38,8 @@ type liveReply struct {
 	counted       outcome     // among the recent results; likewise
 	renewing      atomic.Bool // it is about to end, for a new roster
 	referred      atomic.Bool // it has been told of a better node
+	resuming      atomic.Bool // it has updates that wait for the end of a pause
+	leaving       atomic.Bool // it is about to be sent away, for a long pause
 	woken         bool        // it is in the senders' queue, whose mutex guards this
 
 	// writing is held to use the connection or the session. Whoever gets it checks ctx first.
@@ -76,7 +78,7 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 	l.writing.Lock()
 	_, l.period = heartbeats(s.http)
 	l.ctx, l.end = context.WithCancelCause(s.crowd.life)
-	l.ctx, l.unwatch = s.cluster.Verifier().Watch(l.ctx, s.grant)
+	l.ctx, l.unwatch = s.cluster.Verifier().WatchThroughLapses(l.ctx, s.grant)
 	l.socket.onBreak.Store(new(context.CancelFunc(func() { l.end(nil) })))
 	context.AfterFunc(l.ctx, l.interrupt)
 	l.heartbeat = time.AfterFunc(l.nextHeartbeat(), l.beat)

@@ -108,7 +108,7 @@ func (l *liveReply) sendWithoutWaiting(scratch []byte) {
 	if !l.writing.TryLock() {
 		return // doneWriting will wake it again
 	}
-	q := l.takeQueue()
+	q := l.takeSendable()
 	rest, err := l.socket.offer(func() error { return l.write(q, scratch) })
 	q.release()
 	if err != nil {

@@ -95,6 +95,9 @@ func (l *liveReply) sendQueued() error {
 }
 
 func (l *liveReply) ownRound(numbers []int) error {
+	if err := l.sitOutPause(clock.Until(l.heartbeatAt), l.period); err != nil {
+		return err
+	}
 	if err := l.sendQueued(); err != nil {
 		return err
 	}
@@ -107,7 +110,7 @@ func (l *liveReply) ownRound(numbers []int) error {
 }
 
 func (l *liveReply) openReply(period time.Duration) {
-	l.reply = &reply{ctx: l.ctx, ticket: l.ticket, out: l.out, control: http.NewResponseController(l.out), socket: l.socket, gather: l.gatherCharged, period: period}
+	l.reply = &reply{ctx: l.ctx, ticket: l.ticket, out: l.out, control: http.NewResponseController(l.out), socket: l.socket, gather: l.gatherCharged, period: period, allowed: l.allowed}
 	l.reply.sent.Store(l.attempt.BytesOut)
 	l.startReply(l.end)
 }

@@ -42,6 +42,8 @@ type reply struct {
 	encoding contentEncoding
 	ticket   *admission.Ticket // is charged for what is held
 	release  func() bool
+	// allowed is set on a live reply, whose ctx outlasts a pause (pause.go). It comes before each write of data.
+	allowed func(context.Context) error
 
 	sent, writing atomic.Int64 // bytes and nanoseconds
 	heldBytes     atomic.Int64
@@ -49,6 +51,7 @@ type reply struct {
 	mu        longlock.Mutex
 	hello     *pb.Hello     // until there is something to send with it
 	buffer    *bufio.Writer // nil while there is nothing to flush, so that a waiting reply holds no memory
+	bare      bool          // the buffer holds no data
 	whole     bool          // the buffer holds all of the response
 	unchunked bool          // unless it is whole, the response ends with its connection
 	holding   bool          // output goes to held, until resume
@@ -104,6 +107,11 @@ func (r *reply) writeEncoded(p []byte) (err error) {
 	}
 	start := clock.Now()
 	for len(p) > 0 && err == nil {
+		if r.allowed != nil && !r.bare {
+			if err := r.allowed(r.ctx); err != nil {
+				return err
+			}
+		}
 		piece := p[:min(maxWrite, len(p))]
 		err = r.gather(func() error {
 			if _, err := r.out.Write(piece); err != nil {
@@ -150,6 +158,7 @@ func (r *reply) send(flush bool, write func(*bufio.Writer) error) error {
 		r.hello = nil
 	}
 	if r.err == nil {
+		r.bare = false
 		r.err = write(r.buffer)
 	}
 	if r.err != nil || !flush {
@@ -169,9 +178,12 @@ func (r *reply) frame(kind wire.Kind, m proto.Message) error {
 	return r.send(false, func(w *bufio.Writer) error { return wire.WriteFrame(w, kind, m) })
 }
 
-// flush sends a frame, and all before it, at once.
+// flush sends a frame that has no data, and all before it, at once.
 func (r *reply) flush(kind wire.Kind, m proto.Message) error {
-	return r.send(true, func(w *bufio.Writer) error { return wire.WriteFrame(w, kind, m) })
+	return r.send(true, func(w *bufio.Writer) error {
+		r.bare = w.Buffered() == 0
+		return wire.WriteFrame(w, kind, m)
+	})
 }
 
 // push sends the frames so far.

@@ -18,7 +18,7 @@ import (
 
 const (
 	loadMethod = "gateway-load.v1"
-	// It asks at each check while it is crowded, holding devices or stopping, or a node is absent.
+	// It asks at each check while it is crowded, holding devices, paused or stopping, or a node is absent.
 	calmSurveys = 5 * time.Second
 	// busyWait is added to the waits on a node that is busy, and so would have a queue as soon as others sent it their devices.
 	busyWait = time.Second
@@ -48,7 +48,7 @@ func (g *Gateway) tellLoad(context.Context, peer.NodeID, struct{}) (load, error)
 }
 
 func (g *Gateway) ownLoad() load {
-	open := !g.stopping.Load() && !g.host.CatchingUp() && !g.host.SlowDisk() && HasQuorum(g.cluster, g.transport)
+	open := !g.stopping.Load() && !g.host.CatchingUp() && !g.host.SlowDisk() && !g.paused() && HasQuorum(g.cluster, g.transport)
 	return load{open, g.budgets.LiveFill(), g.crowd.size(), g.budgets.Waits(), g.absent(), g.demand.read()}
 }
 
@@ -67,7 +67,7 @@ func (g *Gateway) surveyIfDue(ctx context.Context) {
 		return
 	}
 	defer func() { g.budgets.SetWaitsElsewhere(g.waitsElsewhere()) }()
-	if clock.Since(g.survey.Load().at).Abs() >= calmSurveys || holding || g.stopping.Load() || g.budgets.LiveFill() > crowdedFill || len(g.absent()) > 0 {
+	if clock.Since(g.survey.Load().at).Abs() >= calmSurveys || holding || g.paused() || g.stopping.Load() || g.budgets.LiveFill() > crowdedFill || len(g.absent()) > 0 {
 		g.demand.grown.Store(false)
 		g.takeSurvey(ctx)
 	}

@@ -162,7 +162,7 @@ func (l *lane) plan(ctx context.Context, tables []wantedTable, onlyChanges bool)
 }
 
 func (l *lane) planOnce(ctx context.Context, tables []wantedTable, onlyChanges bool, memory *admission.Reservation) (route.Answer, error) {
-	if err := l.grant.CheckExpiry(); err != nil {
+	if err := l.checkToken(ctx); err != nil {
 		return nil, err
 	}
 	if l.err != nil {

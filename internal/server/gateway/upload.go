@@ -207,7 +207,7 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 	}
 	defer release()
 	// Uploads wait for the receipts before them, which the client may be slow to read.
-	if err := l.grant.CheckExpiry(); err != nil {
+	if err := l.checkToken(ctx); err != nil {
 		return nil, TokenRefusal(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
