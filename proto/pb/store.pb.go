@@ -1296,6 +1296,7 @@ type TablesCall struct {
 	Etag          bool                   `protobuf:"varint,10,opt,name=etag,proto3" json:"etag,omitempty"`                   // the caller will cache the reply to this one table
 	NoBulk        bool                   `protobuf:"varint,11,opt,name=no_bulk,json=noBulk,proto3" json:"no_bulk,omitempty"` // the caller has no stream to spare for a bulk download, so refuse one before it waits
 	Encoding      *Encoding              `protobuf:"bytes,16,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	WaitedMs      uint32                 `protobuf:"varint,20,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // by the device so far, which gives a bulk download its place in the queue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,15 +1415,23 @@ func (x *TablesCall) GetEncoding() *Encoding {
 	return nil
 }
 
+func (x *TablesCall) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
 type TablesHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotBytes uint64                 `protobuf:"varint,1,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	LogBytes      uint64                 `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	Next          []*TableRequest        `protobuf:"bytes,3,rep,name=next,proto3" json:"next,omitempty"`          // in a live call: what the device will hold afterwards
-	Refused       []*TableEnd            `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`    // copies of the frames that refuse a table
-	Etag          uint64                 `protobuf:"varint,5,opt,name=etag,proto3" json:"etag,omitempty"`         // of the table that the reply was planned from, if asked for and known
-	Erased        *Erased                `protobuf:"bytes,6,opt,name=erased,proto3" json:"erased,omitempty"`      // with etag: what that replica had let go of
-	Priority      uint32                 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"` // the priority.Class to send it in
+	Next          []*TableRequest        `protobuf:"bytes,3,rep,name=next,proto3" json:"next,omitempty"`                                            // in a live call: what the device will hold afterwards
+	Refused       []*TableEnd            `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`                                      // copies of the frames that refuse a table
+	Etag          uint64                 `protobuf:"varint,5,opt,name=etag,proto3" json:"etag,omitempty"`                                           // of the table that the reply was planned from, if asked for and known
+	Erased        *Erased                `protobuf:"bytes,6,opt,name=erased,proto3" json:"erased,omitempty"`                                        // with etag: what that replica had let go of
+	Priority      uint32                 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`                                   // the priority.Class to send it in
+	RefusedAsBulk bool                   `protobuf:"varint,20,opt,name=refused_as_bulk,json=refusedAsBulk,proto3" json:"refused_as_bulk,omitempty"` // for no_bulk. Nothing else is set, and nothing follows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1513,13 @@ func (x *TablesHeader) GetPriority() uint32 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *TablesHeader) GetRefusedAsBulk() bool {
+	if x != nil {
+		return x.RefusedAsBulk
+	}
+	return false
 }
 
 // Erased is how much of a table's past is no longer sent. That changes a reply's bytes, and not the table's ETag.
@@ -2323,7 +2339,7 @@ const file_store_proto_rawDesc = "" +
 	"keep_bytes\x18\x02 \x01(\x04R\tkeepBytes\x12\x10\n" +
 	"\x03all\x18\x03 \x01(\bR\x03all\"%\n" +
 	"\tTrimReply\x12\x18\n" +
-	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\xf6\x02\n" +
+	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\x93\x03\n" +
 	"\n" +
 	"TablesCall\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
@@ -2340,7 +2356,8 @@ const file_store_proto_rawDesc = "" +
 	"\x04etag\x18\n" +
 	" \x01(\bR\x04etag\x12\x17\n" +
 	"\ano_bulk\x18\v \x01(\bR\x06noBulk\x121\n" +
-	"\bencoding\x18\x10 \x01(\v2\x15.grouplog.v1.EncodingR\bencoding\"\x8f\x02\n" +
+	"\bencoding\x18\x10 \x01(\v2\x15.grouplog.v1.EncodingR\bencoding\x12\x1b\n" +
+	"\twaited_ms\x18\x14 \x01(\rR\bwaitedMs\"\xb7\x02\n" +
 	"\fTablesHeader\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12-\n" +
@@ -2348,7 +2365,8 @@ const file_store_proto_rawDesc = "" +
 	"\arefused\x18\x04 \x03(\v2\x15.grouplog.v1.TableEndR\arefused\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\x04R\x04etag\x12+\n" +
 	"\x06erased\x18\x06 \x01(\v2\x13.grouplog.v1.ErasedR\x06erased\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\rR\bpriority\"<\n" +
+	"\bpriority\x18\a \x01(\rR\bpriority\x12&\n" +
+	"\x0frefused_as_bulk\x18\x14 \x01(\bR\rrefusedAsBulk\"<\n" +
 	"\x06Erased\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06models\x18\x02 \x01(\rR\x06models\"\x87\x01\n" +

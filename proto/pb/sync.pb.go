@@ -2981,6 +2981,51 @@ func (x *Hello) GetMinAppVersion() string {
 	return ""
 }
 
+// Heartbeat is empty unless the client can be held, and its request waits in a queue.
+type Heartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NextMs        uint32                 `protobuf:"varint,1,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"` // the node may stay silent for this long
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_sync_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Heartbeat) GetNextMs() uint32 {
+	if x != nil {
+		return x.NextMs
+	}
+	return 0
+}
+
 // Referral asks a device with a live reply to connect to another node, and to leave this one once it has. The reply goes on meanwhile.
 type Referral struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2991,7 +3036,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3048,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3061,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{29}
+	return file_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Referral) GetAddresses() []string {
@@ -3049,7 +3094,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3106,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3119,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{30}
+	return file_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -3174,7 +3219,7 @@ type Successor struct {
 
 func (x *Successor) Reset() {
 	*x = Successor{}
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3231,7 @@ func (x *Successor) String() string {
 func (*Successor) ProtoMessage() {}
 
 func (x *Successor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3244,7 @@ func (x *Successor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successor.ProtoReflect.Descriptor instead.
 func (*Successor) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{31}
+	return file_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Successor) GetIdSum() uint32 {
@@ -3242,7 +3287,7 @@ type RepeatMarks struct {
 
 func (x *RepeatMarks) Reset() {
 	*x = RepeatMarks{}
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3299,7 @@ func (x *RepeatMarks) String() string {
 func (*RepeatMarks) ProtoMessage() {}
 
 func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3312,7 @@ func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatMarks.ProtoReflect.Descriptor instead.
 func (*RepeatMarks) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{32}
+	return file_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RepeatMarks) GetId() string {
@@ -3305,7 +3350,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3362,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3375,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{33}
+	return file_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -3388,7 +3433,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3445,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3458,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{34}
+	return file_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -3505,7 +3550,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3562,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3575,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{35}
+	return file_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -3568,7 +3613,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3625,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3638,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{36}
+	return file_sync_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -3634,7 +3679,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[37]
+	mi := &file_sync_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3691,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[37]
+	mi := &file_sync_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3734,7 @@ type Upload_Dependencies struct {
 
 func (x *Upload_Dependencies) Reset() {
 	*x = Upload_Dependencies{}
-	mi := &file_sync_proto_msgTypes[38]
+	mi := &file_sync_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3746,7 @@ func (x *Upload_Dependencies) String() string {
 func (*Upload_Dependencies) ProtoMessage() {}
 
 func (x *Upload_Dependencies) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[38]
+	mi := &file_sync_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3793,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[41]
+	mi := &file_sync_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3805,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[41]
+	mi := &file_sync_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3845,7 @@ type Whereabouts_Mended struct {
 
 func (x *Whereabouts_Mended) Reset() {
 	*x = Whereabouts_Mended{}
-	mi := &file_sync_proto_msgTypes[42]
+	mi := &file_sync_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3857,7 @@ func (x *Whereabouts_Mended) String() string {
 func (*Whereabouts_Mended) ProtoMessage() {}
 
 func (x *Whereabouts_Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[42]
+	mi := &file_sync_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4214,9 @@ const file_sync_proto_rawDesc = "" +
 	"scopeRules\x88\x01\x01\x12\x1a\n" +
 	"\bstandbys\x18\f \x03(\tR\bstandbys\x12&\n" +
 	"\x0fmin_app_version\x18\x0f \x01(\tR\rminAppVersionB\x0e\n" +
-	"\f_scope_rules\"(\n" +
+	"\f_scope_rules\"$\n" +
+	"\tHeartbeat\x12\x17\n" +
+	"\anext_ms\x18\x01 \x01(\rR\x06nextMs\"(\n" +
 	"\bReferral\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xe5\x03\n" +
 	"\n" +
@@ -4244,7 +4291,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                  // 0: grouplog.v1.Codec
 	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
@@ -4279,21 +4326,22 @@ var file_sync_proto_goTypes = []any{
 	(*RecordRef)(nil),           // 30: grouplog.v1.RecordRef
 	(*Whereabouts)(nil),         // 31: grouplog.v1.Whereabouts
 	(*Hello)(nil),               // 32: grouplog.v1.Hello
-	(*Referral)(nil),            // 33: grouplog.v1.Referral
-	(*TableStart)(nil),          // 34: grouplog.v1.TableStart
-	(*Successor)(nil),           // 35: grouplog.v1.Successor
-	(*RepeatMarks)(nil),         // 36: grouplog.v1.RepeatMarks
-	(*SnapshotRun)(nil),         // 37: grouplog.v1.SnapshotRun
-	(*Part)(nil),                // 38: grouplog.v1.Part
-	(*Commit)(nil),              // 39: grouplog.v1.Commit
-	(*TableEnd)(nil),            // 40: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil),  // 41: grouplog.v1.Upload.Predecessor
-	(*Upload_Dependencies)(nil), // 42: grouplog.v1.Upload.Dependencies
-	nil,                         // 43: grouplog.v1.Upload.MadeSinceEntry
-	nil,                         // 44: grouplog.v1.Receipt.FoundInEntry
-	(*Whereabouts_Left)(nil),    // 45: grouplog.v1.Whereabouts.Left
-	(*Whereabouts_Mended)(nil),  // 46: grouplog.v1.Whereabouts.Mended
-	nil,                         // 47: grouplog.v1.Whereabouts.PlacesEntry
+	(*Heartbeat)(nil),           // 33: grouplog.v1.Heartbeat
+	(*Referral)(nil),            // 34: grouplog.v1.Referral
+	(*TableStart)(nil),          // 35: grouplog.v1.TableStart
+	(*Successor)(nil),           // 36: grouplog.v1.Successor
+	(*RepeatMarks)(nil),         // 37: grouplog.v1.RepeatMarks
+	(*SnapshotRun)(nil),         // 38: grouplog.v1.SnapshotRun
+	(*Part)(nil),                // 39: grouplog.v1.Part
+	(*Commit)(nil),              // 40: grouplog.v1.Commit
+	(*TableEnd)(nil),            // 41: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),  // 42: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil), // 43: grouplog.v1.Upload.Dependencies
+	nil,                         // 44: grouplog.v1.Upload.MadeSinceEntry
+	nil,                         // 45: grouplog.v1.Receipt.FoundInEntry
+	(*Whereabouts_Left)(nil),    // 46: grouplog.v1.Whereabouts.Left
+	(*Whereabouts_Mended)(nil),  // 47: grouplog.v1.Whereabouts.Mended
+	nil,                         // 48: grouplog.v1.Whereabouts.PlacesEntry
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -4308,10 +4356,10 @@ var file_sync_proto_depIdxs = []int32{
 	7,  // 9: grouplog.v1.Edit.sent:type_name -> grouplog.v1.Sending
 	6,  // 10: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	13, // 11: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	41, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	42, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	16, // 13: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	42, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
-	43, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
+	43, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	44, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
 	5,  // 16: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 17: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
 	17, // 18: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
@@ -4319,13 +4367,13 @@ var file_sync_proto_depIdxs = []int32{
 	19, // 20: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	17, // 21: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	20, // 22: grouplog.v1.Receipt.row:type_name -> grouplog.v1.Receipt
-	44, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
+	45, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
 	4,  // 24: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	37, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	38, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	4,  // 26: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	21, // 27: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	22, // 28: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	36, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
+	37, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
 	24, // 30: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
 	3,  // 31: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
 	4,  // 32: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
@@ -4335,15 +4383,15 @@ var file_sync_proto_depIdxs = []int32{
 	0,  // 36: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
 	30, // 37: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
 	23, // 38: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	45, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	46, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
-	47, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
+	46, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	47, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
+	48, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
 	28, // 42: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
 	26, // 43: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	36, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
-	35, // 45: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
+	37, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
+	36, // 45: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
 	4,  // 46: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	37, // 47: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	38, // 47: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
 	4,  // 48: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
 	17, // 49: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
 	25, // 50: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
@@ -4368,14 +4416,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[14].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[25].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[28].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[30].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,12 @@ type workKey struct{}
 
 // With returns a context whose work has a class, and starts now. Within a class the oldest work goes first, so that it ends and frees its memory.
 func (s *Scheduler) With(ctx context.Context, class Class) context.Context {
-	return context.WithValue(ctx, workKey{}, work{s, min(class, Bulk), clock.Now()})
+	return s.WithAge(ctx, class, 0)
+}
+
+// WithAge is With for work that has already waited for so long, here or on another node.
+func (s *Scheduler) WithAge(ctx context.Context, class Class, age time.Duration) context.Context {
+	return context.WithValue(ctx, workKey{}, work{s, min(class, Bulk), clock.Now().Add(-age)})
 }
 
 func workOf(ctx context.Context) work {
@@ -48,7 +53,7 @@ func workOf(ctx context.Context) work {
 // Of returns the class of a context's work.
 func Of(ctx context.Context) Class { return workOf(ctx).class }
 
-// Age returns how long ago a context was given its class. It must have one.
+// Age returns how long ago a context's work began. It must have a class.
 func Age(ctx context.Context) time.Duration { return clock.Since(workOf(ctx).since) }
 
 // Yield returns when the next slice of a context's work may run, or with the context's error. cost is about how much CPU time the

@@ -58,30 +58,40 @@ var dispatchers atomic.Int32
 func Waiting() bool { return dispatchers.Load() > 0 }
 
 func (s *Scheduler) await(ctx context.Context, w work, cost time.Duration) error {
-	q, waiter := &s.queues[w.class], &slice{w.since, cost, make(chan struct{})}
-	now := s.spent()
+	q, now := &s.queues[w.class], s.spent()
 	s.mu.Lock()
-	at, _ := slices.BinarySearchFunc(q.waiting, w.since, func(other *slice, since time.Time) int {
-		if other.since.After(since) {
-			return 1
-		}
-		return -1
-	})
-	q.waiting = slices.Insert(q.waiting, at, waiter)
+	waiter := q.add(w.since, cost)
 	s.startDueLocked(now) // on a busy node the dispatcher may be long in coming
 	if !s.dispatching && len(q.waiting) > 0 {
 		s.dispatching = true
 		go s.dispatch()
 	}
 	s.mu.Unlock()
+	return q.await(ctx, waiter, &s.mu)
+}
+
+func (q *queue) add(since time.Time, cost time.Duration) *slice {
+	waiter := &slice{since, cost, make(chan struct{})}
+	at, _ := slices.BinarySearchFunc(q.waiting, since, func(other *slice, since time.Time) int {
+		if other.since.After(since) {
+			return 1
+		}
+		return -1
+	})
+	q.waiting = slices.Insert(q.waiting, at, waiter)
+	return waiter
+}
+
+// await returns at the waiter's turn, or takes it from the queue, which mu guards.
+func (q *queue) await(ctx context.Context, waiter *slice, mu *sync.Mutex) error {
 	select {
 	case <-waiter.turn:
 		return nil
 	case <-ctx.Done():
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	at = slices.Index(q.waiting, waiter)
+	mu.Lock()
+	defer mu.Unlock()
+	at := slices.Index(q.waiting, waiter)
 	if at < 0 {
 		return nil // its turn has come meanwhile, and has been counted
 	}

@@ -49,7 +49,7 @@ const (
 // Kind is a frame's first byte.
 type Kind byte
 
-// The kinds of frame. Each carries the message of the same name, but for End and Heartbeat, which are empty,
+// The kinds of frame. Each carries the message of the same name, but for End, which is empty,
 // and Amend, which is empty or holds a request's frames.
 const (
 	SyncRequest Kind = 1 + iota

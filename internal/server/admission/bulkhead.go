@@ -11,6 +11,8 @@ const (
 	// Shedding starts, with the newest devices, once a leader's queued uploads would take it slowCommit. At twice that, all are shed.
 	// That outlasts an election, and is far from any time limit.
 	slowCommit = 3 * time.Second
+	// heldCommit is the same for a device that can be held. It would wait for that leader wherever it went.
+	heldCommit = 15 * time.Second
 	// A leader is assumed to commit at least this many of this node's uploads a second, for each core. It gets only a part of them.
 	leastCommitsPerCore = 10
 	// Large calls cost more to copy, so a call weighs one more for each callBytes of its size, up to largestCall.
@@ -38,7 +40,11 @@ func (t *Ticket) ShedForLeader(node uint64, waited time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, b := clock.Now(), t.bulkheadLocked(node)
-	pressure := float64(b.waiting)/b.retries.rate(now, 3)/slowCommit.Seconds() - 1
+	slow := slowCommit
+	if t.canWait && c.buffers < c.maxBuffers/2 {
+		slow = heldCommit
+	}
+	pressure := float64(b.waiting)/b.retries.rate(now, 3)/slow.Seconds() - 1
 	older := b.retries.arrive(waited)
 	if !admits(older, pressure) {
 		return b.retries.refuse(now, older, "the region's leader has more uploads than it can take")
@@ -59,6 +65,7 @@ func (t *Ticket) Forward(ctx context.Context, node uint64, bytes int) (done func
 		b.waiting--
 		b.retries.served.add(clock.Now())
 	}
+	defer t.Queue()()
 	release, err := b.calls.Take(ctx, min(1+int64(bytes)/callBytes, largestCall, b.calls.size))
 	if err != nil {
 		leave()

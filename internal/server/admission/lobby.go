@@ -70,8 +70,8 @@ func (v *Visitor) Received(bytes int) {
 	})
 }
 
-// Greeted forgets the bytes so far, which were the handshake's.
-func (v *Visitor) Greeted() {
+// Forget stops charging for the bytes so far, which were those of a handshake or a request that is over.
+func (v *Visitor) Forget() {
 	v.change(func() {
 		if v.in != nil {
 			v.placeLocked(&v.lobby.light, 0)

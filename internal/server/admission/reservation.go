@@ -33,6 +33,9 @@ type Reservation struct {
 // Reservation returns an empty one. The caller must release it before it closes the ticket.
 func (t *Ticket) Reservation() *Reservation { return &Reservation{ticket: t} }
 
+// Queue is Ticket.Queue.
+func (r *Reservation) Queue() (done func()) { return r.ticket.Queue() }
+
 // For names the table whose share the next bytes come from.
 func (r *Reservation) For(region, typ string) { r.table = region + "/" + typ }
 

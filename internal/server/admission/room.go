@@ -72,7 +72,7 @@ func (r *waitingRoom) wait(now, since time.Time) time.Duration {
 // Hold is ShedEarly for a device that can be held. It returns once the handshake may begin, or with a refusal.
 // notify is called when the wait has begun and at each wire.HoldPeriod, and its error ends the wait.
 func (c *Control) Hold(ctx context.Context, claimed time.Duration, serving func() bool, notify func() error) error {
-	if up := serving(); !up || claimed == 0 && c.CatchingUp() {
+	if up := serving(); !up || claimed == 0 && c.CatchingUp() || c.shortOfMemory() {
 		return c.ShedEarly(claimed, up)
 	}
 	d, err := c.enterRoom(claimed, serving)
@@ -98,6 +98,12 @@ func (c *Control) Hold(ctx context.Context, claimed time.Duration, serving func(
 			}
 		}
 	}
+}
+
+func (c *Control) shortOfMemory() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.memoryPressureLocked() > 0
 }
 
 // enterRoom returns nil if the device need not wait, or may not.
@@ -135,12 +141,12 @@ func (c *Control) betterElsewhereLocked(now time.Time, d *heldDevice) bool {
 	return c.room.wait(now, d.since) > there+there/2+c.shortQueue+waited
 }
 
-// review sends a device on if this node has stopped serving, or has fallen far behind the others.
+// review sends a device on if this node has stopped serving or letting any in, or has fallen far behind the others.
 func (c *Control) review(d *heldDevice, serving bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch now := clock.Now(); {
-	case !serving:
+	case !serving || now.Sub(c.handshaking.when) > wire.HoldPeriod:
 		c.dismissLocked(c.room.find(d), c.retries.refuse(now, 0, nodeIsFull))
 	case c.betterElsewhereLocked(now, d):
 		c.dismissLocked(c.room.find(d), overloaded(0, nodeIsFull))

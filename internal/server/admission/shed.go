@@ -52,7 +52,11 @@ func (c *Control) pressureLocked(now time.Time) float64 {
 		// Those let in faster than the node serves will lengthen the queue once their handshakes are over.
 		queue = float64(queued)/rate + max(c.handshaking.at(now)/rate-handshakeTime.Seconds(), 0)
 	}
-	return max((queue-c.shortQueue.Seconds())/(c.longQueue-c.shortQueue).Seconds(), 4*float64(c.buffers)/float64(c.maxBuffers)-3)
+	return max((queue-c.shortQueue.Seconds())/(c.longQueue-c.shortQueue).Seconds(), c.memoryPressureLocked())
+}
+
+func (c *Control) memoryPressureLocked() float64 {
+	return 4*float64(c.buffers)/float64(c.maxBuffers) - 3
 }
 
 // ShedEarly decides on a device that has sent an admission hint, before its handshake. waited is the time since it was first shed, or 0.

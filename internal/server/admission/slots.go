@@ -65,6 +65,7 @@ func (t *Ticket) HoldSlot(ctx context.Context) (release func(), err error) {
 func (t *Ticket) queueLocked(ctx context.Context) error {
 	c, w := t.control, &waiter{t, make(chan struct{})}
 	place := t.pool().queue.PushBack(w)
+	defer t.Queue()()
 	c.mu.Unlock()
 	select {
 	case <-w.granted:

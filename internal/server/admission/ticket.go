@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -32,6 +33,8 @@ type Ticket struct {
 	control       *Control
 	name          string
 	ofBatchClient bool
+	canWait       bool
+	queued        atomic.Int32   // see Queue
 	queueing      longlock.Mutex // held by the one of its goroutines that waits for its slot
 
 	// The control's mutex guards the rest.
@@ -72,6 +75,18 @@ func (c *Control) Admit(name string) (*Ticket, error) {
 func (c *Control) deviceRequests() int {
 	return min(maxDeviceRequests, int(c.maxBuffers/requestBytes/4))
 }
+
+// CanWait notes that the request's client stays in a queue for as long as it is told to. Call it before the ticket is shared.
+func (t *Ticket) CanWait() { t.canWait = true }
+
+// Queue notes that the request waits for its turn at something scarce, until done is called.
+func (t *Ticket) Queue() (done func()) {
+	t.queued.Add(1)
+	return func() { t.queued.Add(-1) }
+}
+
+// Held reports whether the request is in such a queue, and its client can be told so.
+func (t *Ticket) Held() bool { return t.canWait && t.queued.Load() > 0 }
 
 // CrowdsDevice reports whether its device's live replies take more than three quarters of that one's share of requests.
 func (t *Ticket) CrowdsDevice() bool {

@@ -15,6 +15,7 @@ const maxHeaderLines = 128
 func ThroughLobby(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer socketOf(r).visitor.Enter()
+		defer socketOf(r).visitor.Forget() // a request that was refused has never left
 		lines := 0
 		for _, values := range r.Header {
 			lines += len(values)

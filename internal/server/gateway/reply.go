@@ -58,6 +58,8 @@ type reply struct {
 	held      []byte
 	err       error // once set, nothing more is sent
 	period    time.Duration
+	nextBeat  time.Duration // after this flush
+	wasHeld   bool          // at its last heartbeat
 	heartbeat *time.Timer
 }
 
@@ -69,7 +71,7 @@ func (r *reply) start(silent func()) {
 	r.encoding.announce(r.out.Header())
 	r.heartbeat = time.AfterFunc(r.period, func() {
 		silent()
-		_ = r.flush(wire.Heartbeat, nil) // the error stays in r.err
+		r.beat()
 	})
 	// A revoked device's request must end even while it is blocked on the link.
 	r.release = context.AfterFunc(r.ctx, func() {
@@ -79,6 +81,18 @@ func (r *reply) start(silent func()) {
 			_ = r.socket.SetWriteDeadline(clock.Now().Add(probePeriod)) // which is time enough to say why, if it is not blocked
 		}
 		_ = r.socket.SetReadDeadline(clock.Now())
+	})
+}
+
+// beat sends a heartbeat. From the second in a queue they come further apart, since a storm has thousands waiting on each node.
+func (r *reply) beat() {
+	_ = r.send(true, func(w *bufio.Writer) error { // the error stays in r.err
+		held, beat := r.ticket.Held(), new(pb.Heartbeat)
+		if held && r.wasHeld && r.period < wire.HoldPeriod {
+			r.nextBeat, beat.NextMs = wire.HoldPeriod, uint32(wire.HoldPeriod.Milliseconds())
+		}
+		r.bare, r.wasHeld = w.Buffered() == 0, held
+		return wire.WriteFrame(w, wire.Heartbeat, beat)
 	})
 }
 
@@ -158,7 +172,7 @@ func (r *reply) send(flush bool, write func(*bufio.Writer) error) error {
 		r.hello = nil
 	}
 	if r.err == nil {
-		r.bare = false
+		r.bare, r.nextBeat = false, r.period
 		r.err = write(r.buffer)
 	}
 	if r.err != nil || !flush {
@@ -167,7 +181,7 @@ func (r *reply) send(flush bool, write func(*bufio.Writer) error) error {
 	err := r.buffer.Flush()
 	r.encoding.returnWriter(r.buffer)
 	r.buffer, r.err = nil, err
-	r.heartbeat.Reset(r.period)
+	r.heartbeat.Reset(r.nextBeat)
 	if r.whole {
 		r.err = http.ErrContentLength
 	}

@@ -155,7 +155,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.endHandshake != nil {
-		s.visitor.Greeted()
+		s.visitor.Forget()
 	}
 	s.endHandshakeLocked()
 	if s.gathered == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/admission"
@@ -170,8 +171,8 @@ func (l *lane) planOnce(ctx context.Context, tables []wantedTable, onlyChanges b
 	}
 	call := &pb.TablesCall{
 		Shard: uint32(l.shard), HeadsOnly: l.request.HeadsOnly, OnlyChanges: onlyChanges, Live: l.request.Live, Encoding: l.dialect.encoding(),
-		Applied: l.applied,
-		Tables:  make([]*pb.TableRequest, len(tables)), Numbers: make([]uint32, len(tables)),
+		Applied: l.applied, WaitedMs: l.waitedMs(onlyChanges),
+		Tables: make([]*pb.TableRequest, len(tables)), Numbers: make([]uint32, len(tables)),
 	}
 	for i, t := range tables {
 		call.Tables[i], call.Numbers[i] = l.request.Tables[t.number], uint32(t.number)
@@ -192,6 +193,14 @@ func (l *lane) planOnce(ctx context.Context, tables []wantedTable, onlyChanges b
 		return nil, err
 	}
 	return answer, nil
+}
+
+// waitedMs is what orders a bulk download, which a live round never is.
+func (s *session) waitedMs(onlyChanges bool) uint32 {
+	if onlyChanges {
+		return 0
+	}
+	return uint32(max(s.waited+clock.Since(s.attempt.Time), 0).Milliseconds())
 }
 
 // reserveBuffers sets aside the reply's own buffers, once a round has more to send than the socket takes at once.

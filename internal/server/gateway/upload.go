@@ -178,7 +178,9 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 	}
 	leader, led := l.host.Leader(l.shard)
 	if led && l.uploadBytes.Load() > largeUploads { // a batch client's request may be large too, but has little for each shard
+		dequeued := l.ticket.Queue()
 		release, err := l.budgets.LargeCommits.Take(ctx, 1)
+		dequeued()
 		if err != nil {
 			return nil, err
 		}

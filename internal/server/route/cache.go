@@ -40,7 +40,7 @@ func (r *Router) fetchForCache(ctx context.Context, call *pb.TablesCall) (*reply
 	if node == 0 {
 		return nil, errElsewhere
 	}
-	answer, err := r.askPeer(ctx, node, call)
+	answer, err := r.askPeer(ctx, node, call, false)
 	if err != nil {
 		return nil, err
 	}

@@ -41,18 +41,15 @@ func mayBeBulk(call *pb.TablesCall) bool { return !call.HeadsOnly && !call.OnlyC
 // awaitBulkPlan returns the context of a bulk download, once it may be planned. The caller must then release r.bulkPlans.
 // Downloads wait here, in order, so that a plan's view of its table is not old by the time that it has its builds.
 func (r *Router) awaitBulkPlan(ctx context.Context, call *pb.TablesCall) (context.Context, error) {
-	if call.NoBulk {
-		return nil, errNoLargeStream
-	}
 	if err := reservationOf(ctx).StartOver(); err != nil {
 		return nil, err
 	}
-	ctx = r.Scheduler.With(ctx, priority.Bulk)
-	if err := r.bulkPlans.Acquire(ctx, 1); err != nil {
+	ctx = r.Scheduler.WithAge(ctx, priority.Bulk, time.Duration(call.WaitedMs)*time.Millisecond)
+	if err := r.bulkPlans.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	if err := priority.Yield(ctx, planCost); err != nil {
-		r.bulkPlans.Release(1)
+		r.bulkPlans.Release()
 		return nil, err
 	}
 	return ctx, nil

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
@@ -25,11 +26,46 @@ type peerAnswer struct {
 	ctx     context.Context // with the class to send it in
 }
 
-func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesCall) (*peerAnswer, error) {
+// askPeerInTurn is askPeer, but a download waits for a stream. So it is planned twice at most, and its device need not ask again.
+func (r *Router) askPeerInTurn(ctx context.Context, node peer.NodeID, call *pb.TablesCall) (*peerAnswer, error) {
+	began, memory := clock.Now(), reservationOf(ctx)
+	// A busy holder would queue a bulk download, and the device is to be told of that.
+	answer, err := r.askPeer(ctx, node, call, r.cluster.Busy(node) > queuesBulk)
+	bulk := err == errNoBulkStream
+	if !bulk && (err != errNoLargeStream || call.OnlyChanges) {
+		return answer, err
+	}
+	admit, limit := memory.GoBulk, largeStreamWait
+	if bulk {
+		admit, limit = memory.StartOver, bulkStreamWait
+	}
+	if admit() != nil {
+		return nil, errNoLargeStream
+	}
+	defer memory.Queue()()
+	waiting, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	release := r.streams.await(waiting, node, r.nodesUp(), bulk)
+	if release == nil {
+		return nil, errNoLargeStream
+	}
+	call.WaitedMs += uint32(max(clock.Since(began).Milliseconds(), 0))
+	return r.askOnStream(ctx, node, call, release, 1)
+}
+
+func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesCall, noBulk bool) (*peerAnswer, error) {
 	release, room := r.streams.take(node, r.nodesUp())
 	if release == nil {
 		return nil, errNoStream
 	}
+	if noBulk {
+		room = min(room, roomForLarge)
+	}
+	return r.askOnStream(ctx, node, call, release, room)
+}
+
+// askOnStream takes only an answer for which that much of the peer's streams is room enough.
+func (r *Router) askOnStream(ctx context.Context, node peer.NodeID, call *pb.TablesCall, release func(), room float64) (*peerAnswer, error) {
 	call.NoBulk = room < roomForBulk
 	request, err := proto.Marshal(call)
 	call.NoBulk = false
@@ -49,6 +85,10 @@ func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesC
 	}
 	if snapshots, log := a.Size(); err == nil && room < roomForLarge && snapshots+log > smallAnswer && !exceedsLimit(call, a) {
 		err = errNoLargeStream
+	}
+	if err == nil && a.header.RefusedAsBulk {
+		_, _ = a.frames.Peek(1) // finding the stream's end keeps its connection
+		err = errNoBulkStream
 	}
 	if err != nil {
 		_ = a.Close()
@@ -97,6 +137,12 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	memory := ticket.Reservation()
 	defer memory.Release()
 	answer, etag, erased, err := r.planWithETag(withReservation(ctx, memory), call)
+	if err == errNoBulkStream {
+		frame, _ := wire.AppendFrame(nil, wire.Hello, &pb.TablesHeader{RefusedAsBulk: true}) // only bad text fails
+		peer.Ending(w)
+		_, err = w.Write(frame)
+		return err
+	}
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ type Router struct {
 	budgets   *admission.Control
 
 	builds    *semaphore.Weighted
-	bulkPlans *semaphore.Weighted
+	bulkPlans *priority.Turns
 	staged    *semaphore.Weighted
 	redeeming *semaphore.Weighted
 	streams   streamCount
@@ -96,14 +96,14 @@ func New(config Config) *Router {
 	r := &Router{cluster: config.Cluster, host: config.Host, transport: config.Transport, store: config.Store, leader: config.Leader, budgets: config.Budgets, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
 	r.Scheduler = priority.NewScheduler()
 	// Twice the cores, since a plan also waits for the disk and for others' builds.
-	r.bulkPlans = semaphore.NewWeighted(int64(2 * r.store.Parallelism()))
+	r.bulkPlans = priority.NewTurns(2 * r.store.Parallelism())
 	// Compactions for other devices may use half the cores, so that those who only catch up never wait behind them.
 	r.builds = semaphore.NewWeighted(int64(max(r.store.Parallelism()/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)
 	r.upload.Repeatable = sequenced
 	r.Reading = func(*auth.Grant) {}
 	r.staged, r.redeeming = semaphore.NewWeighted(MaxStaged), semaphore.NewWeighted(1)
-	r.streams.size, r.streams.open = admission.PeerStreams(config.NodeMemory), map[peer.NodeID]int{}
+	r.streams.size, r.streams.peers = admission.PeerStreams(config.NodeMemory), map[peer.NodeID]*peerStreams{}
 	r.carried = newCarriedRecords(config.NodeMemory)
 	r.floor = cluster.NewFloor(r.cluster)
 	r.leader.Reserve = r.floor.Reserve

@@ -7,7 +7,7 @@ import (
 )
 
 func TestStreamsAreBoundedAndSomeAreKeptForSmallAnswers(t *testing.T) {
-	streams := streamCount{size: 160, open: map[peer.NodeID]int{}}
+	streams := streamCount{size: 160, peers: map[peer.NodeID]*peerStreams{}}
 	var last func()
 	taken := map[bool]int{}
 	for range 100 {

@@ -86,7 +86,7 @@ func (r *Router) fromPeer(ctx context.Context, node peer.NodeID, call *pb.Tables
 	if answer, err := r.askPeerInOneCall(ctx, node, call); answer != nil || err != nil {
 		return answer, err
 	}
-	return r.askPeer(ctx, node, call)
+	return r.askPeerInTurn(ctx, node, call)
 }
 
 // fromReplica answers from this node's current replica, unless a peer has the snapshot that this node lacks.
@@ -96,7 +96,7 @@ func (r *Router) fromReplica(ctx context.Context, call *pb.TablesCall) (Answer, 
 		resume := proto.CloneOf(call)
 		resume.MustResume = true
 		for _, node := range r.otherHolders(replica.ShardID(call.Shard)) {
-			if answer, err := r.askPeer(ctx, node, resume); err == nil {
+			if answer, err := r.askPeer(ctx, node, resume, false); err == nil {
 				return answer, nil
 			}
 		}
@@ -137,11 +137,15 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 		}
 		memory.For(request.Region, request.Type)
 		plan, err := planner.New(ctx, local.Shard, request, options)
+		if err == planner.ErrBulk && call.NoBulk {
+			return nil, errNoBulkStream
+		}
 		if err == planner.ErrBulk {
+			defer memory.Queue()()
 			var bulk context.Context
 			bulk, err = r.awaitBulkPlan(ctx, call)
 			if err == nil { // all that has been read is old by now
-				defer r.bulkPlans.Release(1)
+				defer r.bulkPlans.Release()
 				memory.Release()
 				return r.plan(bulk, call)
 			}

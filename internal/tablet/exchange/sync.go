@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -98,12 +99,23 @@ func (r *Reply) Next() (wire.Kind, []byte, error) {
 			return kind, payload, nil
 		case kind != wire.Heartbeat:
 			return kind, payload, nil
-		case r.Heartbeat != nil:
-			if err := r.Heartbeat(); err != nil {
+		default:
+			if err := r.heartbeat(payload); err != nil {
 				return 0, nil, r.Body.Broke(err)
 			}
 		}
 	}
+}
+
+func (r *Reply) heartbeat(payload []byte) error {
+	if beat := new(pb.Heartbeat); proto.Unmarshal(payload, beat) == nil && beat.NextMs > 0 {
+		r.Body.client.sentAway()
+		r.Body.Expect(min(time.Duration(beat.NextMs)*time.Millisecond, wire.LongestNotice))
+	}
+	if r.Heartbeat == nil {
+		return nil
+	}
+	return r.Heartbeat()
 }
 
 // Some returns at least one and at most limit of the bytes that follow a Part. They are valid until the next read.
