@@ -128,3 +128,26 @@ func TestASliceWaitsUntilTheProcessHasNothingElseToRun(t *testing.T) {
 		t.Errorf("got %v with %d ms of other work ready to run", err, left.Load())
 	}
 }
+
+func TestTurnsGoToTheOldestWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, turns, order := NewScheduler(), NewTurns(1), make(chan time.Duration, 3)
+		_ = turns.Acquire(t.Context()) // one is free
+		gone, leave := context.WithCancel(t.Context())
+		for age, ctx := range map[time.Duration]context.Context{0: t.Context(), time.Minute: t.Context(), time.Hour: gone} {
+			go func() {
+				if turns.Acquire(s.WithAge(ctx, Bulk, age)) == nil {
+					order <- age
+					turns.Release()
+				}
+			}()
+		}
+		synctest.Wait()
+		leave()
+		synctest.Wait()
+		turns.Release()
+		if first, second := <-order, <-order; first != time.Minute || second != 0 {
+			t.Errorf("work of %v went before work of %v", first, second)
+		}
+	})
+}

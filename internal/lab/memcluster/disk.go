@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
+	"github.com/grouplog/grouplog/internal/server/node"
 )
 
 const diskBytes = 100 << 30
@@ -21,6 +22,7 @@ const diskBytes = 100 << 30
 type disk struct {
 	dir      string
 	syncTime atomic.Int64
+	node     atomic.Pointer[node.Node] // the latest to serve from it
 
 	mu    sync.Mutex
 	fs    *vfs.MemFS // nil while the disk is empty

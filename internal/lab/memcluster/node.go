@@ -28,7 +28,7 @@ func (m *Machines) Launch(l localcluster.Launch) (localcluster.Process, error) {
 		return nil, fmt.Errorf("the node's memory: %w", err)
 	}
 	s := &server{m.newProcess(hostOf(int(l.Member.ID)), l.DataDir), m.disk(l.DataDir)}
-	config := node.Config{Identity: l.Identity, Dir: l.DataDir, MarkDir: l.MarkDir, Memory: int64(memory), Network: s.host}
+	config := node.Config{Identity: l.Identity, Dir: l.DataDir, MarkDir: l.MarkDir, Memory: int64(memory), Network: s.host, Started: s.disk.node.Store}
 	for _, variable := range l.Env {
 		if settings, ok := strings.CutPrefix(variable, hooks.SettingsVariable+"="); ok {
 			err = errors.Join(err, hooks.Configure(&config, settings))
@@ -49,6 +49,9 @@ func (m *Machines) Launch(l localcluster.Launch) (localcluster.Process, error) {
 	s.start(func(ctx context.Context) error { return errors.Join(node.Run(ctx, config), log.Close()) })
 	return s, nil
 }
+
+// Node returns the latest that has served from a data folder, for a test that must reach inside it.
+func (m *Machines) Node(dataDir string) *node.Node { return m.disk(dataDir).node.Load() }
 
 // Signal cannot pause a node.
 func (s *server) Signal(signal os.Signal) error {

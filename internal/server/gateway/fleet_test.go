@@ -34,6 +34,7 @@ type fleet struct {
 }
 
 type tablet struct {
+	store     *device.Light
 	status    device.Status
 	positions map[string]record.Position // by region
 	groups    device.Groups              // of its latest table
@@ -74,7 +75,7 @@ func (f *fleet) locked(do func()) {
 
 // engine returns a new tablet's, which knows only of one node and needs a table in each region. REGION/ab needs only the places a and b.
 func (f *fleet) engine(node int, regions ...string) (*tablet, *device.Device) {
-	t := &tablet{positions: map[string]record.Position{}}
+	t := &tablet{store: device.NewLight(), positions: map[string]record.Position{}}
 	f.locked(func() { f.tablets = append(f.tablets, t) })
 	config := device.Config{Addresses: f.cluster.Addrs()[node:][:1], TLS: f.cluster.TLS(), Token: f.token(fmt.Sprint("tablet", len(f.tablets)))}
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -94,7 +95,7 @@ func (f *fleet) engine(node int, regions ...string) (*tablet, *device.Device) {
 			f.locked(func() { t.positions[table.Region], t.groups = position, slices.Clone(groups) })
 		},
 	}
-	d := must(device.New(device.NewLight(), config))
+	d := must(device.New(t.store, config))
 	var needs []device.Need
 	for _, region := range regions {
 		region, places, _ := strings.Cut(region, "/")

@@ -77,6 +77,8 @@ type Config struct {
 	Busy func() float64
 	// Admission replaces default limits, in tests.
 	Admission admission.Limits
+	// Started, if set, is called when the node begins to serve, in tests.
+	Started func(*Node)
 	// OwnsProcess lets the node choose how many cores and how much memory the whole process uses.
 	OwnsProcess bool
 	// WorkerArgs, if set, make this program a socket worker. Without those, the limit on open files bounds the live replies.
@@ -233,6 +235,9 @@ func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error
 		})
 	}
 	front.route(origins.List{Settings: n.Cluster}.Guard(n.publicRoutes()), n.Cluster.GuardOperator(n.Operator), n.Cluster.Health)
+	if n.Started != nil {
+		n.Started(n)
+	}
 
 	select {
 	case <-life.Done():

@@ -32,6 +32,7 @@ type network struct {
 	generation int  // connections of earlier ones are dead, as after a change of address
 	rate       int  // bytes a second to the tablet, over all connections; 0 is no limit
 	free       time.Time
+	onHello    func(*tls.ClientHelloInfo)
 }
 
 type testNode struct {
@@ -82,9 +83,16 @@ func newNetwork(t *testing.T, handler http.HandlerFunc) *network {
 			handler(w, r)
 		})}
 		n.nodes[address] = node
-		go func() {
-			_ = server.Serve(tls.NewListener(node, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}))
-		}()
+		config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			var onHello func(*tls.ClientHelloInfo)
+			n.change(func() { onHello = n.onHello })
+			if onHello != nil {
+				onHello(hello)
+			}
+			return config, nil
+		}
+		go func() { _ = server.Serve(tls.NewListener(node, config)) }()
 		t.Cleanup(func() {
 			time.Sleep(time.Minute) // for the bytes that are still on their way
 			_ = server.Close()

@@ -1,0 +1,151 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/check/hooks"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// lapse keeps a node from trusting its settings for so long, as if it were too busy to confirm them. It still hears of every write.
+func (f *fleet) lapse(node int, d time.Duration) {
+	verifier := f.machines.Node(f.cluster.DataDir(node)).Cluster.Verifier()
+	verifier.Lapse()
+	f.running.Go(func() {
+		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(400 * time.Microsecond) { // less than a pull takes
+			verifier.Lapse()
+		}
+	})
+}
+
+func TestLiveRepliesPauseWhileTheirNodeCannotTellWhoIsRevoked(t *testing.T) {
+	withFleet(t, localcluster.Options{Shards: 2}, func(f *fleet) {
+		f.goLive(0, "small")
+		f.goLive(0, "large") // which needs a round of its own
+		writer, d := f.engine(0, "own")
+		f.running.Go(func() { _ = d.Live(f.Context()) }) // its end would show as a failure
+		revoked, lost := f.engine(0, "small", "large")
+		ended := make(chan error, 1)
+		go func() { ended <- lost.Live(f.Context()) }()
+		time.Sleep(5 * time.Second)
+		f.forget()
+
+		f.lapse(0, 4*time.Second)
+		small := f.write("small")
+		large := record.Position(must(f.office.Do("large", []*pb.Edit{{Type: "order", Id: "a", Fields: []*pb.Field{{Name: "photo", Value: random(100_000), Kind: pb.Field_BYTES}}}})).Position)
+		time.Sleep(1500 * time.Millisecond) // a device waits 3 s for its turn
+		writer.store.Enqueue("own", order("a")...)
+		d.Edited()
+		time.Sleep(time.Second)
+		_ = must(0, f.cluster.Admin().At(f.cluster.Addrs()[1]).Revoke(f.Context(), "tablet4"))
+		if n := f.count(func(t *tablet) bool { return t.commits > 0 }); n > 0 {
+			f.Errorf("%d tablets have had data in the pause", n)
+		}
+		time.Sleep(4 * time.Second)
+
+		if err := <-ended; wire.RefusalFor(err).Code != wire.CodeRevoked || revoked.commits > 0 {
+			f.Errorf("the revoked tablet has ended with %v, after %d commits", err, revoked.commits)
+		}
+		current := f.count(func(t *tablet) bool {
+			return t.positions["small"] >= small || t.positions["large"] >= large || t == writer && t.commits > 0
+		})
+		met := sum(f.forget()[:3])
+		f.noFailure(met)
+		if current != 3 || len(met.dials) > 0 || f.liveOn(0) != 3 {
+			f.Errorf("%d of the others have their writes, after %d dials", current, len(met.dials))
+		}
+	})
+}
+
+func TestLiveTabletsLeaveANodeThatStaysOutOfTouch(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault  func(*fleet)
+		within time.Duration
+		fails  bool
+	}{
+		"cut off": {func(f *fleet) { _ = must(0, f.cluster.Partition([]int{1, 2}, []int{0})) }, 7 * time.Second, true},
+		"starved": {func(f *fleet) { f.lapse(0, 10*time.Second) }, 9 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, localcluster.Options{Shards: 2}, func(f *fleet) {
+				for range 5 {
+					f.goLive(0, "r")
+				}
+				time.Sleep(5 * time.Second)
+				f.forget()
+				c.fault(f)
+				time.Sleep(c.within)
+				if met := sum(f.forget()); f.liveOn(1, 2) != 5 || len(met.failures) > 0 && !c.fails {
+					f.Errorf("%d have moved, after %v", f.liveOn(1, 2), met.failures)
+				}
+				f.cluster.Heal()
+			})
+		})
+	}
+}
+
+func TestLiveTabletsStayWhileAllNodesArePausedButNotForEver(t *testing.T) {
+	withFleet(t, localcluster.Options{Shards: 2}, func(f *fleet) {
+		f.populate(6, 2)
+		for node := range 3 {
+			f.lapse(node, 40*time.Second)
+		}
+		time.Sleep(25 * time.Second)
+		if met := sum(f.forget()); len(met.dials)+len(met.failures) > 0 {
+			f.Errorf("%d dials, and %v", len(met.dials), met.failures)
+		}
+		time.Sleep(10 * time.Second)
+		if n := f.liveOn(0, 1, 2); n > 0 {
+			f.Errorf("%d tablets still take themselves to be up to date", n)
+		}
+		time.Sleep(5 * time.Second)
+	})
+}
+
+func TestOverloadKeepsLiveTabletsAndServesEveryReconnect(t *testing.T) {
+	settings := hooks.SettingsVariable + `={"Admission": {"SlotsPerCore": 1, "ShortQueue": 1, "LongQueue": 2}}`
+	options := localcluster.Options{Nodes: 1, Shards: 2, Node: func(int) localcluster.NodeOptions { return localcluster.NodeOptions{Env: []string{settings}} }}
+	withFleet(t, options, func(f *fleet) {
+		const live, reconnects = 10, 200
+		var stores []*device.Light
+		var engines []*device.Device
+		for range live {
+			t, d := f.engine(0, "r")
+			stores, engines = append(stores, t.store), append(engines, d)
+			f.running.Go(func() { _ = d.Live(f.Context()) }) // its end would show as a failure
+		}
+		time.Sleep(5 * time.Second)
+		f.forget()
+
+		_ = must(0, f.machines.Impose(f.cluster.DataDir(0), hooks.Conditions{SyncTime: 300 * time.Millisecond}))
+		var storm sync.WaitGroup
+		failures := make([]error, reconnects)
+		for i := range reconnects {
+			t, d := f.engine(0, "other")
+			t.store.Enqueue("other", order(fmt.Sprint(i))...)
+			storm.Go(func() { _, failures[i] = d.Sync(f.Context()) })
+		}
+		time.Sleep(500 * time.Millisecond)
+		for i, d := range engines {
+			stores[i].Enqueue("r", order(fmt.Sprint(i))...)
+			d.Edited()
+		}
+		storm.Wait()
+		_ = must(0, f.machines.Impose(f.cluster.DataDir(0), hooks.Conditions{}))
+		time.Sleep(time.Second)
+
+		all := f.forget()
+		f.noFailure(sum(all))
+		if err := errors.Join(failures...); err != nil || len(sum(all[:live]).dials) > 0 || len(sum(all[live:]).dials) != reconnects || f.liveOn(0) < live {
+			f.Errorf("the live tablets have dialled %d times, and the others %d: %v", len(sum(all[:live]).dials), len(sum(all[live:]).dials), err)
+		}
+	})
+}
