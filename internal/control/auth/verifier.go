@@ -89,14 +89,14 @@ type Verifier struct {
 	validator *jwt.Validator
 
 	mu      sync.Mutex
-	watches map[*Grant]watch
+	watches map[*Grant]watcher
 	stale   *time.Timer
 	lapsed  time.Time
 }
 
 // NewVerifier returns a Verifier that accepts the tokens signed by keys.
 func NewVerifier(keys ...Key) *Verifier {
-	v := &Verifier{Time: ownClock, watches: map[*Grant]watch{}, refresh: func(context.Context) error { return nil }}
+	v := &Verifier{Time: ownClock, watches: map[*Grant]watcher{}, refresh: func(context.Context) error { return nil }}
 	v.validator = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute), jwt.WithTimeFunc(func() time.Time {
 		_, latest := v.Time()
 		return latest

@@ -4,8 +4,8 @@ import (
 	"context"
 )
 
-// A watch is an open stream's.
-type watch struct {
+// A watcher is an open stream.
+type watcher struct {
 	cancel context.CancelCauseFunc
 	check  func(*Grant) error
 }
@@ -27,7 +27,7 @@ func (v *Verifier) watch(ctx context.Context, grant *Grant, check func(*Grant) e
 	key := new(*grant) // a copy, so that one grant can have several watches
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.watches[key] = watch{cancel, check}
+	v.watches[key] = watcher{cancel, check}
 	if err := check(grant); err != nil {
 		cancel(err)
 	}

@@ -1,12 +1,12 @@
-// Package admission keeps an overloaded node useful. Work waits briefly within fixed limits, and what does not fit is shed
+// Package admission keeps an overloaded node useful. Work waits in order within fixed limits, and what does not fit is shed
 // with a time to retry. DESIGN.md lists the limits, and journal/overload.md has the reasons.
 //
 // # One request
 //
 // A sync meets these in order:
 //
-//  1. Shedding (shed.go). Before any cryptography if the client sent an admission hint, and else after its headers.
-//     It looks at two things: how long the queue for slots is, and how full the requests' memory is.
+//  1. The waiting room (room.go), before any cryptography. A client that cannot be held meets shedding (shed.go) in its place: also before
+//     its handshake if it sent an admission hint, and else after its headers. Both look at two things: how long the queue for slots is, and how full the requests' memory is.
 //  2. A Ticket (ticket.go), which accounts for the request's memory until it ends. Until its token has been checked, its connection
 //     is in the Lobby (lobby.go). Each answer sets its memory aside in a Reservation (reservation.go) before it uses it.
 //  3. A slot (slots.go), which it holds while it waits for a commit or a barrier, and never while it waits for its link.
@@ -25,7 +25,7 @@
 //
 // # Who is let in
 //
-// The node keeps nothing for a device that it has shed. The device says for how long it has been shed, and is compared with
+// A device says for how long it has waited, here or elsewhere, and the room is in that order. The node keeps nothing for one that it has shed, which is compared with
 // the latest arrivals (retry.go): the longer the queue, the smaller the share that gets in, oldest first.
 //
 // # What cannot take over
