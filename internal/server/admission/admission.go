@@ -20,6 +20,8 @@ type Limits struct {
 	MaxBuffers int64
 	// OwnConnections is the number above which new live replies' connections move to workers.
 	OwnConnections int64
+	// MaxLive is the room for live replies, counted in small ones.
+	MaxLive int64
 }
 
 // Control is one node's limits.
@@ -104,7 +106,7 @@ func newControl(memory int64, cores int, limits Limits) *Control {
 		maxBodies:      memory / 4,
 		maxStalled:     memory / 16,
 		ownConnections: cmp.Or(limits.OwnConnections, connections.size/4),
-		maxLive:        memory / 2 / liveBytes,
+		maxLive:        cmp.Or(limits.MaxLive, memory/2/liveBytes),
 		devices:        map[string]*device{},
 		tablets:        slotPool{bulkheads: map[uint64]*bulkhead{}},
 		batches:        slotPool{bulkheads: map[uint64]*bulkhead{}},
