@@ -23,6 +23,7 @@ type waitingRoom struct {
 	size      int
 	held      []*heldDevice // by since
 	draining  bool
+	lastEntry time.Time
 	letIn     retries // for its rate
 	elsewhere Waits
 }
@@ -33,7 +34,7 @@ type heldDevice struct {
 	verdict chan error
 }
 
-// Waits are how long a device that came now would be held: one with wire.HeadStart, and any other.
+// Waits are how long a device that came now would wait: one with wire.HeadStart, and any other.
 type Waits struct {
 	Urgent   time.Duration `json:"urgent,omitempty"`
 	Ordinary time.Duration `json:"ordinary,omitempty"`
@@ -44,7 +45,7 @@ func (c *Control) Waits() Waits {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := clock.Now()
-	return Waits{c.room.wait(now, now.Add(-wire.HeadStart)), c.room.wait(now, now)}
+	return Waits{c.waitLocked(now, now.Add(-wire.HeadStart)), c.waitLocked(now, now)}
 }
 
 // SetWaitsElsewhere tells of the other nodes'. A device is sent on if it would wait much longer here.
@@ -65,8 +66,10 @@ func (r *waitingRoom) ahead(since time.Time) int {
 	return n
 }
 
-func (r *waitingRoom) wait(now, since time.Time) time.Duration {
-	return time.Duration(float64(r.ahead(since)) / r.letIn.rate(now, 3) * float64(time.Second))
+// waitLocked estimates what is left of such a device's wait, in the room and for a slot.
+func (c *Control) waitLocked(now, since time.Time) time.Duration {
+	seconds := float64(c.room.ahead(since))/c.room.letIn.rate(now, 3) + float64(max(c.queuedLocked(false), 0))/c.retries.rate(now, 3)
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // Hold is ShedEarly for a device that can be held. It returns once the handshake may begin, or with a refusal.
@@ -111,13 +114,14 @@ func (c *Control) enterRoom(claimed time.Duration, serving func() bool) (*heldDe
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, r := clock.Now(), &c.room
-	if len(r.held) == 0 && c.vacanciesLocked(now) > 0 {
-		c.letInLocked(now)
-		return nil, nil
-	}
+	r.lastEntry = now
 	d := &heldDevice{now.Add(-claimed), claimed >= wire.HeadStart, make(chan error, 1)}
 	if c.betterElsewhereLocked(now, d) {
 		return nil, overloaded(0, nodeIsFull)
+	}
+	if len(r.held) == 0 && c.vacanciesLocked(now) > 0 {
+		c.letInLocked(now)
+		return nil, nil
 	}
 	r.held = slices.Insert(r.held, r.ahead(d.since), d)
 	c.retries.held = len(r.held)
@@ -138,7 +142,7 @@ func (c *Control) betterElsewhereLocked(now time.Time, d *heldDevice) bool {
 	if d.urgent {
 		there, waited = c.room.elsewhere.Urgent, waited-wire.HeadStart
 	}
-	return c.room.wait(now, d.since) > there+there/2+c.shortQueue+waited
+	return c.waitLocked(now, d.since) > there+there/2+c.shortQueue+waited
 }
 
 // review sends a device on if this node has stopped serving or letting any in, or has fallen far behind the others.
@@ -199,10 +203,11 @@ func (c *Control) drainRoom(serving func() bool) {
 	}
 }
 
-// vacanciesLocked returns how many more devices the node needs to keep a short queue for its slots, once the handshakes are over.
+// vacanciesLocked returns how many more devices the node needs to keep all its slots full, once the handshakes are over.
+// It does not go by spare CPU: bulk work takes all of that, and the devices that it should give way to would be kept out.
 func (c *Control) vacanciesLocked(now time.Time) int {
 	coming := c.handshaking.at(now)
-	wanted := c.retries.rate(now, 3)*(c.shortQueue+handshakeTime).Seconds() - float64(c.queuedLocked())
+	wanted := c.retries.rate(now, 3)*(c.shortQueue/4+handshakeTime).Seconds() - float64(c.queuedLocked(true))
 	fitting := float64(c.maxBuffers/8*7-c.buffers) / requestBytes
 	return max(int(min(wanted, fitting)-coming+1), 0)
 }

@@ -94,8 +94,8 @@ func TestAFullRoomShedsTheNewestAndDevicesThatCannotBeHeldDoNotOvertake(t *testi
 			if node.ShedEarly(0, true) == nil || node.Shed(0) == nil || node.ShedEarly(time.Minute, true) != nil {
 				t.Error("devices that cannot be held are not let in by their waits")
 			}
-			node.mu.Lock()
-			defer node.mu.Unlock()
+			node.Control.mu.Lock()
+			defer node.Control.mu.Unlock()
 			if len(node.room.held) > node.room.size {
 				t.Errorf("%d are held", len(node.room.held))
 			}
@@ -119,5 +119,6 @@ func TestANodeThatLetsNobodyInSendsItsHeldDevicesOn(t *testing.T) {
 		if wire.RefusalFor(err).Code != wire.CodeOverloaded || !slices.Equal(notices, []time.Duration{firstNotice}) {
 			t.Errorf("%v, after notices at %v", err, notices)
 		}
+		time.Sleep(2 * roomPeriod)
 	})
 }

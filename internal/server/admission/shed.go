@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 const (
@@ -36,9 +37,9 @@ func (d decayingCount) at(now time.Time) float64 {
 // queuedLocked counts the requests that wait for others, and is negative while more could be worked on.
 // Requests in the slots wait for each other too, so all but the first eighth of those count. But on a node with CPU to
 // spare they wait for other nodes, as they would anywhere.
-func (c *Control) queuedLocked() int {
+func (c *Control) queuedLocked(allWork bool) int {
 	working := c.slots / 8
-	if c.SpareCPU() {
+	if allWork || c.SpareCPU() {
 		working = c.slots
 	}
 	return c.tablets.queue.Len() + c.tablets.used - working
@@ -47,7 +48,8 @@ func (c *Control) queuedLocked() int {
 // pressureLocked rises from 0 to 1 as the queue grows from short to long, or as requests fill the last quarter of their memory.
 func (c *Control) pressureLocked(now time.Time) float64 {
 	var queue float64 // seconds
-	if queued := c.queuedLocked(); queued > 0 {
+	// The room keeps the slots full, which must not shut out the devices that cannot use it.
+	if queued := c.queuedLocked(now.Sub(c.room.lastEntry) < wire.HoldPeriod || len(c.room.held) > 0); queued > 0 {
 		rate := c.retries.rate(now, 3)
 		// Those let in faster than the node serves will lengthen the queue once their handshakes are over.
 		queue = float64(queued)/rate + max(c.handshaking.at(now)/rate-handshakeTime.Seconds(), 0)

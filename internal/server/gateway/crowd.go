@@ -18,7 +18,7 @@ const (
 	checkPeriod = time.Second
 	// cutOffChecks in a row without a quorum end the live replies. Fewer may be connections that are being replaced.
 	cutOffChecks = 4
-	// renewalSpread keeps the live replies that a change of roster ends from all coming back at once.
+	// renewalSpread keeps the live replies that a change of roster ends from all coming back at once. A large crowd takes longer, at movesPerCore.
 	renewalSpread = 16 * time.Second
 )
 
@@ -129,6 +129,7 @@ func (g *Gateway) Run(ctx context.Context) {
 // checkRoster has the device connect again soon, if it must learn of a change.
 func (l *liveReply) checkRoster(now roster) {
 	if !l.told.servesFor(now) && !l.renewing.Swap(true) {
-		time.AfterFunc(rand.N(renewalSpread), func() { l.end(errRosterChanged) })
+		spread := max(renewalSpread, time.Duration(l.crowd.size())*time.Second/time.Duration(movesPerCore*cores.All))
+		time.AfterFunc(rand.N(spread), func() { l.end(errRosterChanged) })
 	}
 }
