@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -12,10 +13,14 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/admission"
@@ -34,7 +39,10 @@ type front struct {
 
 func openFront(t *testing.T) *front {
 	d := &front{budgets: admission.New(64 << 20)}
-	d.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { d.waited.Store(r.Header.Get(wire.WaitedHeader)) }))
+	d.Server = httptest.NewUnstartedServer(ThroughLobby(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		d.waited.Store(r.Header.Get(wire.WaitedHeader))
+		drain(r)
+	})))
 	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets), SocketContext, log.New(io.Discard, "", 0)
 	d.Config.ConnState = func(net.Conn, http.ConnState) {
 		d.late.Lock()
@@ -213,5 +221,21 @@ func TestOddAndAbandonedHandshakesKeepNobodyOut(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatal("a sound client does not get in")
 		}
+	}
+}
+
+func TestAnIdleConnectionIsNotChargedForARequestThatWasRefused(t *testing.T) {
+	d := openFront(t)
+	response, err := d.Client().Post(d.URL, wire.ContentType, bytes.NewReader(make([]byte, 20_000)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = response.Body.Close()
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(d.budgets.Collector())
+	page := httptest.NewRecorder()
+	promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/", nil))
+	if !strings.Contains(page.Body.String(), `grouplog_budget_used{budget="lobby"} 57344`+"\n") {
+		t.Error(page.Body)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
@@ -146,6 +147,28 @@ func TestOverloadKeepsLiveTabletsAndServesEveryReconnect(t *testing.T) {
 		f.noFailure(sum(all))
 		if err := errors.Join(failures...); err != nil || len(sum(all[:live]).dials) > 0 || len(sum(all[live:]).dials) != reconnects || f.liveOn(0) < live {
 			f.Errorf("the live tablets have dialled %d times, and the others %d: %v", len(sum(all[:live]).dials), len(sum(all[live:]).dials), err)
+		}
+	})
+}
+
+func TestARequestInALongQueueGetsFewHeartbeatsAndKeepsItsPlace(t *testing.T) {
+	withFleet(t, localcluster.Options{Nodes: 1, Shards: 2}, func(f *fleet) {
+		const queue = time.Minute
+		taken := must(f.machines.Node(f.cluster.DataDir(0)).Budgets.LargeCommits.Take(f.Context(), 8*int64(cores.All)))
+		time.AfterFunc(queue, taken)
+		returning, d := f.engine(0, "r")
+		for i := range 20 {
+			returning.store.Enqueue("r", &pb.Edit{Type: "order", Id: fmt.Sprint(i), Fields: []*pb.Field{{Name: "photo", Value: random(1000), Kind: pb.Field_BYTES}}})
+		}
+		began := time.Now()
+		must(d.Sync(f.Context()))
+		met := f.forget()[0]
+		f.noFailure(met)
+		if time.Since(began) < queue || len(met.dials) != 1 {
+			f.Errorf("it took %v and %d dials", time.Since(began), len(met.dials))
+		}
+		if reads := len(met.heard); reads > 2*int(queue/wire.HoldPeriod) {
+			f.Errorf("it heard from the node %d times", reads)
 		}
 	})
 }
