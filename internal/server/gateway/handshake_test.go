@@ -34,17 +34,22 @@ type front struct {
 	handshakes atomic.Int64
 	waited     atomic.Value // the latest request's header
 	onHello    atomic.Value // a func() to call at each ClientHello
-	late       sync.Mutex   // while it is held, no connection is served
+	idle       chan struct{}
+	late       sync.Mutex // while it is held, no connection is served
 }
 
 func openFront(t *testing.T) *front {
-	d := &front{budgets: admission.New(64 << 20)}
+	d := &front{budgets: admission.New(64 << 20), idle: make(chan struct{}, 100)}
 	d.Server = httptest.NewUnstartedServer(ThroughLobby(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		d.waited.Store(r.Header.Get(wire.WaitedHeader))
 		drain(r)
 	})))
 	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets), SocketContext, log.New(io.Discard, "", 0)
-	d.Config.ConnState = func(net.Conn, http.ConnState) {
+	d.Config.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			OnIdle(conn)
+			d.idle <- struct{}{}
+		}
 		d.late.Lock()
 		defer d.late.Unlock()
 	}
@@ -231,6 +236,7 @@ func TestAnIdleConnectionIsNotChargedForARequestThatWasRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = response.Body.Close()
+	<-d.idle
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(d.budgets.Collector())
 	page := httptest.NewRecorder()

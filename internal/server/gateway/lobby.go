@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"net/http"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -15,7 +16,6 @@ const maxHeaderLines = 128
 func ThroughLobby(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer socketOf(r).visitor.Enter()
-		defer socketOf(r).visitor.Forget() // a request that was refused has never left
 		lines := 0
 		for _, values := range r.Header {
 			lines += len(values)
@@ -28,6 +28,9 @@ func ThroughLobby(routes http.Handler) http.Handler {
 		routes.ServeHTTP(w, r)
 	})
 }
+
+// OnIdle is called when net/http has let go of a request. One that was refused has never left the lobby, and is still charged for.
+func OnIdle(conn net.Conn) { socketBeneath(conn).visitor.Forget() }
 
 // LeaveLobby is called once a request's credential has proved good. Its connection is then not closed to make room.
 func LeaveLobby(r *http.Request) {

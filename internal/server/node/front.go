@@ -249,6 +249,8 @@ func (f *front) track(conn net.Conn, state http.ConnState) {
 	case http.StateNew:
 		f.connections.Add(1)
 		f.open.Inc()
+	case http.StateIdle:
+		gateway.OnIdle(conn)
 	case http.StateHijacked: // the gateway waits for its live replies itself
 		f.connections.Done()
 		gateway.OnClose(conn, f.open.Dec)
