@@ -1969,6 +1969,7 @@ type Staged struct {
 	GoalVersion   uint64 `protobuf:"varint,6,opt,name=goal_version,json=goalVersion,proto3" json:"goal_version,omitempty"`
 	GoalDigest    uint64 `protobuf:"fixed64,7,opt,name=goal_digest,json=goalDigest,proto3" json:"goal_digest,omitempty"`
 	GoalPosition  uint64 `protobuf:"varint,8,opt,name=goal_position,json=goalPosition,proto3" json:"goal_position,omitempty"`
+	Listed        bool   `protobuf:"varint,9,opt,name=listed,proto3" json:"listed,omitempty"` // the goal is one of TableStart.goals. It then holds though the group has been split or merged, or its part has not begun
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2060,13 @@ func (x *Staged) GetGoalPosition() uint64 {
 	return 0
 }
 
+func (x *Staged) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
 // TableRequest is what a device needs and holds of one region and type.
 type TableRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2075,6 +2083,7 @@ type TableRequest struct {
 	GuardWriter     uint64                 `protobuf:"fixed64,14,opt,name=guard_writer,json=guardWriter,proto3" json:"guard_writer,omitempty"`
 	Guards          []uint64               `protobuf:"fixed64,15,rep,packed,name=guards,proto3" json:"guards,omitempty"` // none, or one for each of writers: the number of an upload of guard_writer; see Reached.guarded
 	Repeats         []*RepeatMarks         `protobuf:"bytes,16,rep,name=repeats,proto3" json:"repeats,omitempty"`        // those of which TableStart is to say whether their records have them
+	First           []*Range               `protobuf:"bytes,17,rep,name=first,proto3" json:"first,omitempty"`            // the groups that overlap these are to come before the others
 	Summaries       []*Summary             `protobuf:"bytes,20,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	Number          uint32                 `protobuf:"varint,21,opt,name=number,proto3" json:"number,omitempty"`                                          // in an amendment: the table's in the reply
 	Change          TableRequest_Change    `protobuf:"varint,22,opt,name=change,proto3,enum=grouplog.v1.TableRequest_Change" json:"change,omitempty"`     // in an amendment
@@ -2200,6 +2209,13 @@ func (x *TableRequest) GetGuards() []uint64 {
 func (x *TableRequest) GetRepeats() []*RepeatMarks {
 	if x != nil {
 		return x.Repeats
+	}
+	return nil
+}
+
+func (x *TableRequest) GetFirst() []*Range {
+	if x != nil {
+		return x.First
 	}
 	return nil
 }
@@ -3085,9 +3101,11 @@ type TableStart struct {
 	FollowsRecords bool `protobuf:"varint,8,opt,name=follows_records,json=followsRecords,proto3" json:"follows_records,omitempty"`
 	// The sum of the needed groups' digests at the position, modulo 2^32. It is set if one of them gets no part.
 	Digest        *uint32        `protobuf:"fixed32,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
-	Reached       []*Reached     `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"`       // for each of TableRequest.writers, exactly at the position
-	Repeats       []*RepeatMarks `protobuf:"bytes,11,rep,name=repeats,proto3" json:"repeats,omitempty"`       // those of TableRequest.repeats that their records have, at least up to the position
-	Successors    []*Successor   `protobuf:"bytes,40,rep,name=successors,proto3" json:"successors,omitempty"` // the recent ones, oldest first, likewise
+	Reached       []*Reached     `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"`                    // for each of TableRequest.writers, exactly at the position
+	Repeats       []*RepeatMarks `protobuf:"bytes,11,rep,name=repeats,proto3" json:"repeats,omitempty"`                    // those of TableRequest.repeats that their records have, at least up to the position
+	Goals         []*Part        `protobuf:"bytes,12,rep,name=goals,proto3" json:"goals,omitempty"`                        // where the parts will leave the groups that the request has no listed goal for: only group, range, version, digest and position
+	AllGoals      bool           `protobuf:"varint,13,opt,name=all_goals,json=allGoals,proto3" json:"all_goals,omitempty"` // goals leaves none of those out
+	Successors    []*Successor   `protobuf:"bytes,40,rep,name=successors,proto3" json:"successors,omitempty"`              // the recent ones, oldest first, likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3197,6 +3215,20 @@ func (x *TableStart) GetRepeats() []*RepeatMarks {
 		return x.Repeats
 	}
 	return nil
+}
+
+func (x *TableStart) GetGoals() []*Part {
+	if x != nil {
+		return x.Goals
+	}
+	return nil
+}
+
+func (x *TableStart) GetAllGoals() bool {
+	if x != nil {
+		return x.AllGoals
+	}
+	return false
 }
 
 func (x *TableStart) GetSuccessors() []*Successor {
@@ -4094,7 +4126,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x06repair\x18\x04 \x01(\bR\x06repair\x127\n" +
 	"\rforeign_range\x18\x05 \x01(\v2\x12.grouplog.v1.RangeR\fforeignRange\x12%\n" +
 	"\x0eforeign_digest\x18\x06 \x01(\x06R\rforeignDigest\x12\x16\n" +
-	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\xa2\x02\n" +
+	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\xba\x02\n" +
 	"\x06Staged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.grouplog.v1.SnapshotRunR\bsnapshot\x12\x1f\n" +
@@ -4106,7 +4138,8 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\x8f\x05\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\x12\x16\n" +
+	"\x06listed\x18\t \x01(\bR\x06listed\"\xb9\x05\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -4121,7 +4154,8 @@ const file_sync_proto_rawDesc = "" +
 	" \x03(\x06R\awriters\x12!\n" +
 	"\fguard_writer\x18\x0e \x01(\x06R\vguardWriter\x12\x16\n" +
 	"\x06guards\x18\x0f \x03(\x06R\x06guards\x122\n" +
-	"\arepeats\x18\x10 \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeats\x122\n" +
+	"\arepeats\x18\x10 \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeats\x12(\n" +
+	"\x05first\x18\x11 \x03(\v2\x12.grouplog.v1.RangeR\x05first\x122\n" +
 	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\x12\x16\n" +
 	"\x06number\x18\x15 \x01(\rR\x06number\x128\n" +
 	"\x06change\x18\x16 \x01(\x0e2 .grouplog.v1.TableRequest.ChangeR\x06change\x12)\n" +
@@ -4218,7 +4252,7 @@ const file_sync_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x17\n" +
 	"\anext_ms\x18\x01 \x01(\rR\x06nextMs\"(\n" +
 	"\bReferral\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xe5\x03\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xab\x04\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -4232,7 +4266,9 @@ const file_sync_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\aH\x00R\x06digest\x88\x01\x01\x12.\n" +
 	"\areached\x18\n" +
 	" \x03(\v2\x14.grouplog.v1.ReachedR\areached\x122\n" +
-	"\arepeats\x18\v \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeats\x126\n" +
+	"\arepeats\x18\v \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeats\x12'\n" +
+	"\x05goals\x18\f \x03(\v2\x11.grouplog.v1.PartR\x05goals\x12\x1b\n" +
+	"\tall_goals\x18\r \x01(\bR\ballGoals\x126\n" +
 	"\n" +
 	"successors\x18( \x03(\v2\x16.grouplog.v1.SuccessorR\n" +
 	"successorsB\t\n" +
@@ -4374,35 +4410,37 @@ var file_sync_proto_depIdxs = []int32{
 	21, // 27: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	22, // 28: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
 	37, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
-	24, // 30: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
-	3,  // 31: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
-	4,  // 32: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
-	4,  // 33: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
-	27, // 34: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
-	23, // 35: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 36: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	30, // 37: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	23, // 38: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	46, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	47, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
-	48, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
-	28, // 42: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	26, // 43: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	37, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
-	36, // 45: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
-	4,  // 46: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	38, // 47: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	4,  // 48: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	17, // 49: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	25, // 50: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
-	26, // 51: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	30, // 52: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
-	8,  // 53: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	4,  // 30: grouplog.v1.TableRequest.first:type_name -> grouplog.v1.Range
+	24, // 31: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
+	3,  // 32: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
+	4,  // 33: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
+	4,  // 34: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
+	27, // 35: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	23, // 36: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 37: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	30, // 38: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	23, // 39: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	46, // 40: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	47, // 41: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
+	48, // 42: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
+	28, // 43: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	26, // 44: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	37, // 45: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
+	39, // 46: grouplog.v1.TableStart.goals:type_name -> grouplog.v1.Part
+	36, // 47: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
+	4,  // 48: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	38, // 49: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 50: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	17, // 51: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	25, // 52: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
+	26, // 53: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	30, // 54: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
+	8,  // 55: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }

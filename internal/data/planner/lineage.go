@@ -17,19 +17,19 @@ type component struct {
 	replaces bool
 }
 
-// derivableRanges returns the ranges of the closed groups that the device has, and of every closed one that it can make from them.
+// derivableRanges returns the ranges of the former groups that the device has, and of every closed one that it can make from them.
 // Those count too: two groups that were merged and split again are brought up to date together, by the merged group's log.
-func (p *Plan) derivableRanges(closed []*store.Group) (ranges []record.Range) {
+func (p *Plan) derivableRanges() (ranges []record.Range) {
 	has := map[record.GroupID]bool{}
-	for len(closed) > 0 {
+	for closed := slices.Clip(p.closed); len(closed) > 0; {
 		g := closed[0]
 		closed = closed[1:]
-		if has[g.ID] {
+		if has[g.ID] || !p.isFormer(g) {
 			continue
 		}
 		has[g.ID], ranges = true, append(ranges, g.Range)
 		for _, id := range g.Children {
-			if child := p.table.Group(id); child != nil && child.Closed() && !slices.ContainsFunc(child.Parents, func(id record.GroupID) bool { return !has[id] }) {
+			if child := p.table.Group(id); child != nil && p.isFormer(child) && !slices.ContainsFunc(child.Parents, func(id record.GroupID) bool { return !has[id] }) {
 				closed = append(closed, child)
 			}
 		}
@@ -102,35 +102,18 @@ func (p *Plan) snapshotSize(g *store.Group) uint64 {
 	return size
 }
 
-// settledCover returns the device's settled groups in a component's place, if they cover all that it needs of it.
-func (p *Plan) settledCover(c component) (cursors []*pb.Cursor) {
+// isSettled reports whether the device has called all its groups in a component's place settled, though they cannot stay.
+func (p *Plan) isSettled(c component) bool {
 	if !c.replaces {
-		return nil
+		return false
 	}
 	var ranges []record.Range
-	for id, cursor := range p.held {
-		if r := p.table.Group(id).Range; cursor.Settled && r.Overlaps(c.span) {
-			cursors, ranges = append(cursors, cursor), append(ranges, r)
+	for _, g := range p.closed {
+		if p.held[g.ID].GetSettled() && g.Range.Overlaps(c.span) {
+			ranges = append(ranges, g.Range)
 		}
 	}
-	ranges = record.Union(ranges)
-	for _, g := range c.groups {
-		if !slices.ContainsFunc(ranges, func(r record.Range) bool { return r.Covers(g.Range) }) {
-			return nil
-		}
-	}
-	return cursors
-}
-
-// leavesComponent decides whether settled groups stay in place of their descendants.
-func (p *Plan) leavesComponent(c component, settled []*pb.Cursor) bool {
-	for _, cursor := range settled {
-		r := p.table.Group(record.GroupID(cursor.Group)).Range
-		if slices.ContainsFunc(c.groups, func(g *store.Group) bool { return g.Range.Overlaps(r) && !p.leavesAt(g, cursor.Version) }) {
-			return false
-		}
-	}
-	return true
+	return slices.ContainsFunc(record.Union(ranges), func(r record.Range) bool { return r.Covers(c.span) })
 }
 
 // descent follows the logs from the closed groups that a device has to their live descendants.
@@ -152,8 +135,9 @@ func (d *descent) livePart(g *store.Group) (*part, error) {
 }
 
 func (d *descent) keptFromOtherEpoch(g *store.Group) bool {
+	_, digest, _ := d.end(g)
 	return slices.ContainsFunc(d.request.Cursors, func(c *pb.Cursor) bool {
-		return c.ForeignRange != nil && !c.Repair && c.ForeignDigest == g.Digest && record.RangeOf(c.ForeignRange) == g.Range
+		return c.ForeignRange != nil && !c.Repair && c.ForeignDigest == digest && record.RangeOf(c.ForeignRange) == g.Range
 	})
 }
 

@@ -21,7 +21,7 @@ type part struct {
 	group    *store.Group
 	version  record.Version
 	digest   uint64
-	position record.Position // of a staged goal; otherwise 0
+	position record.Position // of its goal; otherwise 0
 
 	run      *pb.SnapshotRun
 	snapshot *store.Outgoing // nil if none of run is left to send
@@ -56,16 +56,18 @@ func (p *Plan) ownStart(g *store.Group) *start {
 // partsAtOnce bounds the parts that share an allocation.
 const partsAtOnce = 8
 
+// headPart returns a part without bytes that ends where the reply leaves a group.
 func (p *Plan) headPart(g *store.Group) *part {
 	if len(p.blank) == 0 {
 		p.blank = make([]part, min(max(len(p.needed), 1), partsAtOnce))
 	}
 	part := &p.blank[0]
-	part.group, part.version, part.digest, part.logFrom, p.blank = g, g.Version, g.Digest, g.Version, p.blank[1:]
+	part.version, part.digest, part.position = p.end(g)
+	part.group, part.logFrom, p.blank = g, part.version, p.blank[1:]
 	return part
 }
 
-// cheapestPart returns the fewest bytes that bring a live group up to date. from is nil if the device has nothing to build on.
+// cheapestPart returns the fewest bytes that bring a needed group up to date. from is nil if the device has nothing to build on.
 func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 	if p.options.HeadsOnly {
 		return p.headPart(g), nil
@@ -84,6 +86,9 @@ func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 		return continued, nil
 	}
 	fresh, err := p.snapshotPart(g)
+	if p.goals[g.ID] != nil && (errors.Is(err, store.ErrGone) || errors.Is(err, store.ErrNoRoom)) {
+		return p.withoutSnapshot(g, from, continued)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +146,7 @@ func (p *Plan) continuedPart(g *store.Group, from *start, limit uint64) (*part, 
 			return part, err
 		}
 	}
-	if from == nil || from.version < min(g.Trimmed(), g.Version) {
+	if end, _, _ := p.end(g); from == nil || from.version < min(g.Trimmed(), end) {
 		return nil, nil
 	}
 	part := p.headPart(g)
@@ -207,9 +212,10 @@ func (p *Plan) stopsAtGoal(g *store.Group, staged *pb.Staged) bool {
 func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*part, error) {
 	part := p.headPart(g)
 	part.resumes = true
-	hasGoal := !g.Closed() && staged.GoalPosition != 0 && staged.LogThrough <= staged.GoalVersion && record.Version(staged.GoalVersion) <= g.Version
+	listed := p.goals[g.ID] != nil
+	hasGoal := listed || !g.Closed() && staged.GoalPosition != 0 && staged.LogThrough <= staged.GoalVersion && record.Version(staged.GoalVersion) <= g.Version
 	if hasGoal {
-		if p.stopsAtGoal(g, staged) {
+		if !listed && p.stopsAtGoal(g, staged) {
 			part.version, part.digest, part.position = record.Version(staged.GoalVersion), staged.GoalDigest, record.Position(staged.GoalPosition)
 		}
 		limit = max(2*limit, 1<<20) // it was the cheaper choice once, and starting again might never end
@@ -286,6 +292,9 @@ func (p *Plan) begunSnapshot(g *store.Group, run *pb.SnapshotRun) (*store.Outgoi
 // snapshotPart returns a stored snapshot and its tail, or compacts a new one if those would waste more than an eighth.
 // So even in a storm, each snapshot is shared by all who ask while the group changes by that much.
 func (p *Plan) snapshotPart(g *store.Group) (*part, error) {
+	if end, _, _ := p.end(g); end < g.Version || g.Closed() {
+		return p.earlierSnapshotPart(g, end)
+	}
 	estimate, _ := g.SnapshotSize()
 	slack := estimate/8 + 256 + uint64(p.options.Waste*float64(estimate))
 	snapshot := g.Snapshot(g.Version)
@@ -306,9 +315,14 @@ func (p *Plan) snapshotPart(g *store.Group) (*part, error) {
 		part = p.headPart(g)
 		snapshot, err = p.compact(g, g.Version, 0)
 	}
-	if err == nil {
-		part.snapshot, err = p.offer(g, snapshot)
+	if err != nil {
+		return nil, err
 	}
+	return p.withSnapshot(part, snapshot)
+}
+
+func (p *Plan) withSnapshot(part *part, snapshot *store.Snapshot) (_ *part, err error) {
+	part.snapshot, err = p.offer(part.group, snapshot)
 	if err != nil {
 		return nil, err
 	}

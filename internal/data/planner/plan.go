@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -40,11 +41,20 @@ type Plan struct {
 
 	successors []*pb.Successor
 
-	held    map[record.GroupID]*pb.Cursor
-	staged  map[record.GroupID]*pb.Staged
-	needed  []*store.Group
+	held      map[record.GroupID]*pb.Cursor
+	staged    map[record.GroupID]*pb.Staged
+	goals     map[record.GroupID]*pb.Staged // the listed ones that are kept; see goals.go
+	closed    []*store.Group                // that the device holds, or has begun a snapshot of
+	foreign   []record.Range                // of its groups from another epoch
+	forgotten bool                          // it holds a group that the store has forgotten
+
+	live    []*store.Group          // that overlap the needs, in key order
+	needed  []*store.Group          // that the device holds afterwards, likewise
+	stays   map[record.GroupID]bool // those of them that are settled or have a goal, and may be closed
 	units   []unit
 	skipped []*pb.Cursor // settled, and so left as they are
+
+	crossings map[record.GroupID]bool // the results of crossedSince
 
 	apart      bool // a group stays short of a version at which a record changed groups
 	unfinished bool // the same, for a device that has not offered to level the table. It has to ask again
@@ -83,28 +93,42 @@ func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, opti
 }
 
 func (p *Plan) plan() error {
-	former, err := p.readCursors()
-	if err != nil {
+	if err := p.readCursors(); err != nil {
 		return err
 	}
-	p.needed = neededGroups(p.table, p.request.Needs)
+	p.chooseGroups()
 	if p.options.LeaveBulk && p.startsOver() {
 		return ErrBulk
 	}
+	var err error
 	p.successors, err = p.shard.SuccessorsFor(p.request, p.position, clock.Now())
 	if err != nil {
 		return err
 	}
-	p.units = make([]unit, 0, min(len(p.needed), partsAtOnce))
+	for {
+		goals := len(p.goals)
+		if err := p.planParts(); err != nil || len(p.goals) == goals {
+			return err
+		}
+		p.chooseGroups() // some goals were out of reach
+	}
+}
+
+func (p *Plan) planParts() error {
+	p.units, p.skipped, p.Abandoned = make([]unit, 0, min(len(p.needed), partsAtOnce)), nil, 0
+	p.apart, p.unfinished = false, false
 	var lacking []*store.Group
 	for _, g := range p.needed {
-		cursor := p.held[g.ID]
+		cursor, goal := p.held[g.ID], p.goals[g.ID]
+		if goal != nil {
+			p.leavesAt(g, goal.GoalVersion)
+		}
 		switch {
 		case cursor == nil:
 			lacking = append(lacking, g)
-		case cursor.Settled && p.leavesAt(g, cursor.Version):
+		case goal == nil && cursor.Settled && p.leavesAt(g, cursor.Version):
 			p.skipped = append(p.skipped, cursor)
-		case record.Version(cursor.Version) != g.Version || cursor.Repair:
+		case goal != nil || record.Version(cursor.Version) != g.Version || cursor.Repair:
 			if err := p.planAlone(g, p.ownStart(g)); err != nil {
 				return err
 			}
@@ -113,15 +137,11 @@ func (p *Plan) plan() error {
 	refreshed := p.units
 	p.units = nil
 	var outdated []component
-	for _, c := range connect(lacking, former) {
-		if settled := p.settledCover(c); settled == nil {
-			if err := p.planComponent(c); err != nil {
-				return err
-			}
-		} else if p.leavesComponent(c, settled) {
-			p.skipped = append(p.skipped, settled...)
-		} else {
+	for _, c := range connect(lacking, p.formerRanges()) {
+		if p.isSettled(c) {
 			outdated = append(outdated, c)
+		} else if err := p.planComponent(c); err != nil {
+			return err
 		}
 	}
 	for _, c := range outdated {
@@ -131,17 +151,58 @@ func (p *Plan) plan() error {
 	}
 	// What the device lacks comes first. On a link that never lasts, refreshing its busy groups could keep it from ever getting the rest.
 	p.units = append(p.units, refreshed...)
+	p.bringForward()
 	return nil
 }
 
-// mayStayAt reports whether a device may keep a group, or its ancestor, at a version while the rest of the table goes to the head.
+// bringForward puts the units that the device wants first before the others.
+func (p *Plan) bringForward() {
+	if len(p.request.First) == 0 {
+		return
+	}
+	urgent := map[record.GroupID]bool{}
+	for _, r := range disjoint(p.request.First[:min(len(p.request.First), wire.MaxFirst)]) {
+		for _, g := range overlapping(p.needed, r) {
+			urgent[g.ID] = true
+		}
+	}
+	var first, others []unit
+	for _, u := range p.units {
+		if slices.ContainsFunc(u.parts, func(part *part) bool { return urgent[part.group.ID] }) {
+			first = append(first, u)
+		} else {
+			others = append(others, u)
+		}
+	}
+	p.units = append(first, others...)
+}
+
+// mayStayAt reports whether a device may keep a group at a version while the rest of the table goes to the head.
 // It may not if a record has changed groups since: the device would have that record twice, or not at all.
-func mayStayAt(g *store.Group, version uint64) bool { return record.Version(version) >= g.Crossed }
+func (p *Plan) mayStayAt(g *store.Group, version uint64) bool {
+	return record.Version(version) >= g.Crossed && !slices.ContainsFunc(g.Children, p.crossedSince)
+}
+
+// crossedSince reports whether a record may have come into a group or its descendants, or gone from them, since it was made.
+// One that has moved within a merged group does not count, since a device that keeps a parent of that has none of it yet.
+func (p *Plan) crossedSince(id record.GroupID) bool {
+	crossed, known := p.crossings[id]
+	if !known {
+		g := p.table.Group(id)
+		crossed = g == nil || g.Crossed > g.Start || slices.ContainsFunc(g.Children, p.crossedSince)
+		if p.crossings == nil {
+			p.crossings = map[record.GroupID]bool{}
+		}
+		p.crossings[id] = crossed
+	}
+	return crossed
+}
 
 // leavesAt decides whether a group stays at a version. It always does for a device that levels the table itself.
 func (p *Plan) leavesAt(g *store.Group, version uint64) bool {
-	p.apart = p.apart || p.request.Levels && !mayStayAt(g, version)
-	return p.request.Levels || mayStayAt(g, version)
+	may := p.mayStayAt(g, version)
+	p.apart = p.apart || p.request.Levels && !may
+	return p.request.Levels || may
 }
 
 // asksToStay reports whether the device would keep some group short of the head.
@@ -156,46 +217,57 @@ func (p *Plan) planAlone(g *store.Group, from *start) error {
 	return err
 }
 
-// readCursors checks the cursors and the staging. It returns where the device has something that is no longer a live group.
-func (p *Plan) readCursors() (former []record.Range, err error) {
-	var closed []*store.Group
-	forgotten := false
+// readCursors checks the cursors, the staging and the goals.
+func (p *Plan) readCursors() error {
 	p.held = make(map[record.GroupID]*pb.Cursor, len(p.request.Cursors))
 	for _, c := range p.request.Cursors {
 		if c.ForeignRange != nil {
-			former = append(former, record.RangeOf(c.ForeignRange))
+			p.foreign = append(p.foreign, record.RangeOf(c.ForeignRange))
 			continue
 		}
 		g := p.table.Group(record.GroupID(c.Group))
 		if g == nil && c.Group > 0 && record.GroupID(c.Group) <= p.table.LastGroup() {
-			forgotten = true
+			p.forgotten = true
 			continue
 		}
 		if g == nil || record.Version(c.Version) < g.Start || record.Version(c.Version) > g.Version {
-			return nil, wire.Refuse(wire.CodeCursorAhead, "%s has never had group %d at version %d", p.table.Name, c.Group, c.Version)
+			return wire.Refuse(wire.CodeCursorAhead, "%s has never had group %d at version %d", p.table.Name, c.Group, c.Version)
 		}
 		p.held[g.ID] = c
 		if g.Closed() {
-			closed = append(closed, g)
+			p.closed = append(p.closed, g)
 		}
+	}
+	if len(p.request.Staged) > 0 {
+		p.staged, p.goals = map[record.GroupID]*pb.Staged{}, map[record.GroupID]*pb.Staged{}
 	}
 	for _, s := range p.request.Staged {
 		g := p.table.Group(record.GroupID(s.Group))
-		if g == nil || record.Version(s.LogThrough) < g.Start || record.Version(s.LogThrough) > g.Version || p.staged[g.ID] != nil || g.Closed() && p.holdsDescendant(g) {
+		if g == nil || p.staged[g.ID] != nil || p.goals[g.ID] != nil {
 			continue
 		}
-		if p.staged == nil {
-			p.staged = map[record.GroupID]*pb.Staged{}
+		if p.isGoal(g, s) {
+			p.goals[g.ID] = s
+		}
+		unbegun := s.Listed && s.Snapshot == nil && s.PartialSize == 0 && s.LogThrough <= p.held[g.ID].GetVersion()
+		if unbegun || record.Version(s.LogThrough) < g.Start || record.Version(s.LogThrough) > g.Version || g.Closed() && p.holdsDescendant(g) {
+			continue
 		}
 		p.staged[g.ID] = s
-		if g.Closed() && (s.Snapshot != nil || p.held[g.ID] != nil) {
-			closed = append(closed, g)
+		if g.Closed() && s.Snapshot != nil {
+			p.closed = append(p.closed, g)
 		}
 	}
-	if forgotten {
+	return nil
+}
+
+// formerRanges returns where the device has something that the reply replaces by other groups.
+func (p *Plan) formerRanges() []record.Range {
+	former := slices.Clone(p.foreign)
+	if p.forgotten {
 		former = append(former, p.outsideHeld()...)
 	}
-	return append(former, p.derivableRanges(closed)...), nil
+	return append(former, p.derivableRanges()...)
 }
 
 // outsideHeld returns where a group that the store has forgotten may lie: a device's groups do not overlap.
@@ -226,22 +298,32 @@ func (p *Plan) holdsDescendant(g *store.Group) bool {
 	return false
 }
 
-// neededGroups returns the live groups that overlap the needs, in key order.
-func neededGroups(t *store.Table, needs []*pb.Range) []*store.Group {
-	if len(needs) == 0 {
-		return t.Live(record.Range{})
-	}
-	ranges := make([]record.Range, 0, len(needs))
-	for _, need := range needs {
+// disjoint returns the keys of some ranges as ranges that neither overlap nor touch, in order.
+func disjoint(asked []*pb.Range) []record.Range {
+	ranges := make([]record.Range, 0, len(asked))
+	for _, need := range asked {
 		if r := record.RangeOf(need); r.EndsAfter(r.Low) {
 			ranges = append(ranges, r)
 		}
 	}
-	var groups []*store.Group
-	for _, r := range record.Union(ranges) {
+	return record.Union(ranges)
+}
+
+// liveIn returns the live groups that overlap disjoint ranges, in key order.
+func liveIn(t *store.Table, ranges []record.Range) (groups []*store.Group) {
+	if len(ranges) == 1 {
+		return t.Live(ranges[0])
+	}
+	for _, r := range ranges {
 		groups = append(groups, t.Live(r)...)
 	}
 	return slices.Compact(groups)
+}
+
+// overlapping returns those of some disjoint groups, in key order, that share a key with r.
+func overlapping(groups []*store.Group, r record.Range) []*store.Group {
+	groups = groups[sort.Search(len(groups), func(i int) bool { return groups[i].Range.EndsAfter(r.Low) }):]
+	return groups[:sort.Search(len(groups), func(i int) bool { return !r.EndsAfter(groups[i].Range.Low) })]
 }
 
 // Empty reports whether the device is up to date already.
@@ -278,7 +360,7 @@ func (p *Plan) Next() *pb.TableRequest {
 	}
 	for _, u := range p.units {
 		for _, part := range u.parts {
-			if !part.group.Closed() {
+			if !p.isFormer(part.group) {
 				reached[part.group.ID] = part.version
 			}
 		}

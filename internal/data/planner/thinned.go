@@ -38,24 +38,30 @@ func (p *Plan) thinned(fresh *part) (*part, error) {
 	if !offered {
 		return fresh, nil
 	}
-	return &part{group: g, awaits: &pb.SummaryWanted{Range: g.Range.Proto()}}, nil
+	return p.awaiting(g, nil), nil
+}
+
+func (p *Plan) awaiting(g *store.Group, matched []byte) *part {
+	part := p.headPart(g)
+	part.awaits = &pb.SummaryWanted{Range: g.Range.Proto(), Matched: matched}
+	return part
 }
 
 func (p *Plan) thinnedPart(g *store.Group, summary *pb.Summary) (*part, error) {
-	omitted, spare, err := p.unchanged(g, summary)
+	part := p.headPart(g)
+	omitted, spare, err := p.unchanged(g, part.version, summary)
 	if err != nil {
 		return nil, err
 	}
 	thinning := wire.Thinning{Omitted: omitted}
 	if summary.Coarse && spare >= leastSpareBytes {
-		return &part{group: g, awaits: &pb.SummaryWanted{Range: g.Range.Proto(), Matched: thinning.Encode()}}, nil
+		return p.awaiting(g, thinning.Encode()), nil
 	}
-	chunks, err := p.thinnedChunks(g, g.Version, thinning)
+	chunks, err := p.thinnedChunks(g, part.version, thinning)
 	if err != nil {
 		return nil, err
 	}
-	part := p.headPart(g)
-	part.run = &pb.SnapshotRun{Version: uint64(g.Version)}
+	part.run = &pb.SnapshotRun{Version: uint64(part.version)}
 	begun := func(chunk []byte) bool {
 		return summary.PartialSize < uint64(len(chunk)) && xxhash.Sum64(chunk[:summary.PartialSize]) == summary.PartialSum
 	}
@@ -95,7 +101,7 @@ func joinChunks(chunks [][]byte, first uint64) []byte {
 }
 
 // unchanged returns the ranges in which the device has exactly the group's records, and about how many more bytes finer spans might spare.
-func (p *Plan) unchanged(g *store.Group, summary *pb.Summary) (ranges []record.Range, spare int, _ error) {
+func (p *Plan) unchanged(g *store.Group, version record.Version, summary *pb.Summary) (ranges []record.Range, spare int, _ error) {
 	spans, err := wire.DecodeSpans(summary.Spans)
 	if err != nil {
 		return nil, 0, err
@@ -106,7 +112,7 @@ func (p *Plan) unchanged(g *store.Group, summary *pb.Summary) (ranges []record.R
 	}
 	ours := map[record.Key]tally{}
 	err = p.options.Build(p.ctx, func() error {
-		return p.shard.Scan(p.table, g, g.Range, func(r record.Record) error {
+		return p.shard.SelectAt(p.table, g, version, g.Range, nil, func(r record.Record) error {
 			low := wire.SpanOf(spans, r.Key).Low
 			t := ours[low]
 			ours[low] = tally{t.digest + r.Hash(), t.bytes + r.Size(), max(t.largest, r.Size())}

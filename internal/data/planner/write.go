@@ -48,7 +48,7 @@ func (p *Plan) newModels() (models []*pb.Model) {
 func (p *Plan) digest() *uint32 {
 	var sum uint64
 	unsent := false
-	for _, g := range p.needed {
+	for _, g := range p.live {
 		sum, unsent = sum+g.Digest, unsent || p.held[g.ID] != nil && p.held[g.ID].Version == uint64(g.Version)
 	}
 	if !unsent {
@@ -65,6 +65,7 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished, Digest: p.digest(), Reached: p.reached, Repeats: p.repeats,
 		Successors: p.successors,
 	}
+	start.Goals, start.AllGoals = p.listGoals(snapshots + log)
 	if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ const (
 	MaxCursors     = 1 << 18
 	MaxMarks       = 4096   // that a request asks about, in all tables together
 	MaxWriters     = 16_384 // that a request asks about, in all tables together
+	MaxFirst       = 64     // ranges that are to come first, in one table. Further ones are passed over
 	MaxLocated     = 64     // records that a request asks about
 )
 
