@@ -27,8 +27,12 @@ var (
 )
 
 func reply(s *decidetest.Shard, replica int, d *device) []byte {
-	plan, err := planner.New(context.Background(), s.Replicas[replica].Shard, d.request(), planner.Options{
-		Encoding: d.encoding,
+	return replyTo(s, replica, d.request(), d.encoding)
+}
+
+func replyTo(s *decidetest.Shard, replica int, request *pb.TableRequest, encoding *pb.Encoding) []byte {
+	plan, err := planner.New(context.Background(), s.Replicas[replica].Shard, request, planner.Options{
+		Encoding: encoding,
 		Build:    func(_ context.Context, compact func() error) error { return compact() },
 	})
 	s.Check(err)
@@ -95,12 +99,13 @@ func TestEverySyncEndsInAStateThatTheTableHad(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playHistory(t, rand.New(rand.NewPCG(seed, 1)))
+			playHistory(t, rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2)))
 		})
 	}
 }
 
-func playHistory(t *testing.T, rng *rand.Rand) {
+// The devices that name goals draw from aims, and leave the rest of a seed's history as it is without them.
+func playHistory(t *testing.T, rng, aims *rand.Rand) {
 	// Neither the caches' size nor the records' may change an answer.
 	memory, ids, size := []int64{1 << 10, 32 << 20}[rng.IntN(2)], []int{20, 300}[rng.IntN(2)], []int{20, 4000}[rng.IntN(2)]
 	s := decidetest.New(t, 3, memory)
@@ -110,9 +115,14 @@ func playHistory(t *testing.T, rng *rand.Rand) {
 	for _, d := range devices {
 		d.encoding = []*pb.Encoding{d.encoding, d.encoding, {}, {Plain: true}}[rng.IntN(4)]
 	}
+	aimers := []*aiming{newAiming(t), newAiming(t, randomNeeds(aims)...)}
+	aimers[1].encoding = []*pb.Encoding{aimers[1].encoding, {}, {Plain: true}}[aims.IntN(3)]
 	for step := 0; step < *steps; step++ {
 		position := s.Replicas[0].Counters().Position
 		past[position] = maps.Clone(model)
+		if aims.IntN(6) == 0 {
+			aimers[aims.IntN(len(aimers))].resume(s, aims, past)
+		}
 		switch n := rng.IntN(106); {
 		case n < 40:
 			var submissions []*pb.Submission
