@@ -11,10 +11,12 @@ const (
 	// leastSamples is how many records a table needs before it gets a model, and mostSamples how many one is trained on.
 	leastSamples = 16
 	mostSamples  = 1000
+	// leastImport is how many puts a batch needs to replace a model on the spot. Fewer would not pay for its download.
+	leastImport = 128
 )
 
-// chooseModels opens the model of each table that has new versions. A table's first large batch trains one on the spot,
-// so that an import is coded well from its start.
+// chooseModels opens the model of each table that has new versions. A batch that brings most of a table's records trains one
+// on the spot, so that an import is coded well from its start.
 func (b *Batch) chooseModels() (err error) {
 	for _, g := range b.groups {
 		t := g.table
@@ -22,11 +24,9 @@ func (b *Batch) chooseModels() (err error) {
 			continue
 		}
 		t.model = t.NewestModel()
-		if t.model == 0 && t.Review == nil {
-			err = b.trainFirstModel(t)
-		}
-		if err == nil && t.coder == nil {
-			t.coder, err = b.Shard.Model(t.Table, t.model)
+		t.coder, err = b.Shard.Model(t.Table, t.model)
+		if err == nil && len(t.records) >= leastToTrain(t) {
+			err = b.trainOnPuts(t)
 		}
 		if err != nil {
 			return err
@@ -38,7 +38,15 @@ func (b *Batch) chooseModels() (err error) {
 	return nil
 }
 
-func (b *Batch) trainFirstModel(t *tableDraft) (err error) {
+// leastToTrain returns how many puts say more about a table's records than its model's samples did.
+func leastToTrain(t *tableDraft) int {
+	if t.model == 0 && t.Review == nil {
+		return leastSamples
+	}
+	return max(leastImport, 2*int(t.Review.GetRecords()))
+}
+
+func (b *Batch) trainOnPuts(t *tableDraft) error {
 	var puts []record.Update
 	for _, g := range b.groups {
 		for i := 0; g.table == t && i < len(g.updates); i++ {
@@ -47,7 +55,8 @@ func (b *Batch) trainFirstModel(t *tableDraft) (err error) {
 			}
 		}
 	}
-	if len(puts) < leastSamples {
+	first, before := t.model == 0 && t.Review == nil, countRecords(t.Table)
+	if len(puts) < leastToTrain(t) || !first && uint64(len(puts)) < before {
 		return nil
 	}
 	var s samples
@@ -57,18 +66,33 @@ func (b *Batch) trainFirstModel(t *tableDraft) (err error) {
 		s.add(record.Record{Key: put.Key, Body: put.Body})
 	}
 	content := codec.Train(s.records, nil)
-	t.coder, err = codec.Open(content)
+	trained, err := codec.Open(content)
 	if err != nil {
 		return err
 	}
 	review := &pb.ModelReview{Position: uint64(b.Entry.Position), Versions: t.VersionSum(), Records: uint64(len(puts))}
-	s.measure(t.coder).rate(review)
+	usage := s.measure(trained)
+	if !first {
+		review.Records, review.Logged = review.Records+before, logged(t.Table)
+		if present := s.measure(t.coder); content == nil || !usage.gainsOver(present) {
+			review.Position, review.Versions, review.Patches = t.Review.GetPosition(), t.Review.GetVersions(), t.Review.GetPatches()
+			usage, content = present, nil
+		}
+	}
+	usage.rate(review)
 	b.Entry.SetReview(t.Name, review)
 	if content != nil {
-		t.model = 1
+		t.model, t.coder = t.model+1, trained
 		b.Entry.SetModel(t.Name, &pb.Model{Id: t.model, Content: content})
 	}
 	return nil
+}
+
+func countRecords(t *store.Table) (records uint64) {
+	for _, g := range t.Live(record.Range{}) {
+		records += g.Records
+	}
+	return records
 }
 
 // usage is what some updates came to: puts, and all the others.
@@ -101,6 +125,11 @@ func (u *usage) join(other usage) {
 }
 
 func (u usage) coded() int { return u.put.coded + u.patch.coded }
+
+// gainsOver reports whether a new model is worth its download, given what the present one makes of the same samples.
+func (u usage) gainsOver(present usage) bool {
+	return float64(u.coded()) < (1-leastGain)*float64(present.coded())
+}
 
 // rate notes in a review what to expect.
 func (u usage) rate(review *pb.ModelReview) {

@@ -139,11 +139,7 @@ func (d *Decider) review(ctx context.Context, name record.Table, audit bool) err
 			return err
 		}
 	}
-	var records uint64
-	for _, g := range t.Live(record.Range{}) {
-		records += g.Records
-	}
-	versions := logged(t)
+	records, versions := countRecords(t), logged(t)
 	outgrown := records >= max(leastSamples, growth*review.Records)
 	// Every reader of the table downloads a new model. So training waits until the old model has wasted a model's size in bytes for each reader.
 	recent, since := d.reviewer.recent(name), versions-min(review.Logged, versions)
@@ -218,7 +214,7 @@ func (d *Decider) train(t *store.Table, review *pb.ModelReview, replace bool) (*
 	}
 	before, after := s.measure(present), s.measure(trained)
 	review.Patches = uint64(len(s.patches))
-	if !replace && float64(after.coded()) >= (1-leastGain)*float64(before.coded()) {
+	if !replace && !after.gainsOver(before) {
 		before.rate(review)
 		return nil, nil
 	}

@@ -39,3 +39,30 @@ func TestAQuietGroupBringsOnlyTheModelsThatItUses(t *testing.T) {
 		t.Errorf("%d bytes of models, where model %d has %d", got, newest.Id, len(newest.Content))
 	}
 }
+
+func TestAnImportIsNotCodedWithTheModelOfAFewUnlikeRows(t *testing.T) {
+	imported := func(before func(s *decidetest.Shard)) int {
+		s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))
+		before(s)
+		d := synced(t, s, 0)
+		d.received, d.texts = 0, nil
+		for batch := range 3 {
+			var edits []*pb.Edit
+			for i := range 500 {
+				e := &pb.Edit{Type: table.Type, Id: fmt.Sprint(batch, "-", i)}
+				for _, name := range []string{"department", "neighbourhood", "reason", "source", "status"} {
+					e.Fields = append(e.Fields, &pb.Field{Name: name, Value: fmt.Appendf(nil, `"Public works, %s number %d"`, name, rng.IntN(8))})
+				}
+				edits = append(edits, e)
+			}
+			s.Edit(table.Region, edits...)
+		}
+		d.read(reply(s, 0, d))
+		return d.received + len(d.texts)
+	}
+	alone := imported(func(*decidetest.Shard) {})
+	after := imported(func(s *decidetest.Shard) { fill(s, rand.New(rand.NewPCG(2, 1)), 20) })
+	if after > alone*11/10 {
+		t.Errorf("the import takes %d bytes after 20 other rows, and %d without them", after, alone)
+	}
+}
