@@ -87,9 +87,6 @@ func (r *run) askReached(p *plan) (err error) {
 
 // checkReached returns an error if a table must not be taken yet.
 func (x *reading) checkReached(start *pb.TableStart) error {
-	if x.forGoals {
-		return nil
-	}
 	r, chains, table := x.run, x.tables[start.Table].writers, x.tables[start.Table].Table
 	if len(start.Reached) != len(chains) {
 		return wire.Refuse(wire.CodeUnavailable, "the node does not say which edits a table holds: the cluster has to be upgraded before its tablets")

@@ -40,17 +40,6 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 	return nil
 }
 
-func (x *reading) raiseTargets(u *Upload, region string, position uint64) {
-	if !x.beside {
-		x.run.receipts[region] = max(x.run.receipts[region], record.Position(position))
-		return
-	}
-	for _, typ := range u.Types {
-		table := record.Table{Region: region, Type: typ}
-		x.run.written[table] = max(x.run.written[table], record.Position(position))
-	}
-}
-
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	if u.handIn != nil {
@@ -91,11 +80,10 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		if x.run.surrender {
 			answer.surrender()
 		}
-		q.answer(answer)
-		x.raiseTargets(u, u.Region, receipt.Position)
-		for _, region := range u.MovesTo {
-			x.raiseTargets(u, region, receipt.TargetPosition)
+		if err := x.raiseTargets(u, receipt); err != nil {
+			return err
 		}
+		q.answer(answer)
 		if chain.Forked && chain.Writer == u.Writer {
 			chain.Forked = false
 			q.setChain(chain)

@@ -1,7 +1,6 @@
 package device_test
 
 import (
-	"flag"
 	"fmt"
 	"testing"
 
@@ -10,8 +9,6 @@ import (
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
-
-var rewrites = flag.Int("rewrites", 0, "records that are rewritten beside each regrouping; 6 show the open bug regrouping-outruns-cut-sync")
 
 func TestASyncEndsWhileMovesAndATrimFollowEveryDrop(t *testing.T) {
 	t.Parallel()
@@ -24,6 +21,15 @@ func TestASyncEndsWhileMovesAndATrimFollowEveryDrop(t *testing.T) {
 
 func TestASyncEndsWhileARegroupingFollowsEveryDropToo(t *testing.T) {
 	t.Parallel()
+	for _, rewrites := range []int{0, 6} { // 6 take most of what the link carries
+		t.Run(fmt.Sprint("rewrites=", rewrites), func(t *testing.T) {
+			t.Parallel()
+			regroupAtEveryDrop(t, rewrites)
+		})
+	}
+}
+
+func regroupAtEveryDrop(t *testing.T, rewrites int) {
 	r, staged := newRoamers(t, 0), map[record.GroupID]bool{}
 	config := r.site.Config("ana")
 	config.Observer.Part = func(_ record.Table, part *pb.Part) { staged[record.GroupID(part.Group)] = true }
@@ -35,7 +41,7 @@ func TestASyncEndsWhileARegroupingFollowsEveryDropToo(t *testing.T) {
 	most := 0
 	r.syncWithDrops(t, config, func() {
 		most = max(most, len(staged))
-		r.stir(*rewrites)
+		r.stir(rewrites)
 		if place := fmt.Sprint("p", 1+r.random.IntN(9)); !r.site.Merge(orders, place) {
 			r.site.Split(orders, place)
 		}

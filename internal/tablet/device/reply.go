@@ -41,8 +41,9 @@ type reading struct {
 
 	// See bulk.go.
 	bulk       bulk
-	serves     *reading              // set if it is that one's side reply
-	handedOver map[record.Table]bool // its side reply has changed these tables since it asked for them
+	serves     *reading                 // set if it is that one's side reply
+	handedOver map[record.Table]bool    // its side reply has changed these tables since it asked for them
+	glimpses   map[record.Table]glimpse // see goals.go
 
 	// These are for a live reply.
 	token           string    // that it has presented
@@ -85,6 +86,7 @@ func (x *reading) request(ctx context.Context) (err error) {
 		return err
 	}
 	defer x.reply.Close()
+	defer x.keepGlimpses()
 	if r.confirming {
 		return wire.ErrNotOrdered
 	}

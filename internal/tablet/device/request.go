@@ -35,7 +35,6 @@ type plan struct {
 	sums      []Sum           // see counted.go
 	lastEdit  int64           // at that time
 	forked    bool            // one of its uploads has met another copy's
-	forGoals  bool            // it asks for heads, to level tables
 	forScopes bool            // see unneeded.go
 	behind    map[int64]bool  // see namesakes.go
 	met       []MetEpoch
@@ -67,9 +66,6 @@ func (r *run) plan() (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.planHeads(p, o) {
-		return p, nil
-	}
 	left, err := r.addUploads(p, o, func() bool { return slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) })
 	if err != nil {
 		return nil, err
@@ -77,6 +73,13 @@ func (r *run) plan() (*plan, error) {
 	uploading := map[string]bool{}
 	for _, u := range p.uploads {
 		uploading[u.Region] = uploading[u.Region] || u.writes()
+	}
+	var sending map[record.Table]*raised
+	if !p.backlog {
+		sending, err = r.raiseByUploads(p.uploads)
+		if err != nil {
+			return nil, err
+		}
 	}
 	asking, err := r.askAfterStrays(p)
 	if err != nil {
@@ -90,15 +93,11 @@ func (r *run) plan() (*plan, error) {
 		if p.backlog || asking || later[n.Table] || !r.due(n, o) && (!uploading[region] || o.reoffering[region] || r.refused[n.Table] != nil) {
 			continue
 		}
-		target, known := r.target(n.Table)
-		level := r.levelling[n.Table]
-		fresh := func(g Group) bool { return known && !uploading[region] && level.next == resume && g.Position >= target }
-		table, err := r.addTable(p, r.firstPart(n, first), fresh)
+		table, err := r.addTable(p, r.firstPart(n, first), r.freshFor(n.Table, sending[n.Table]))
 		if err != nil {
 			return nil, err
 		}
-		level.goals.aim(table, fresh)
-		table.Levels = known
+		_, table.Levels = r.targets[n.Table]
 	}
 	r.nameHome(p)
 	return p, cmp.Or(r.summarize(p), r.askReached(p))
@@ -212,7 +211,7 @@ func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
 	for _, g := range t.Groups {
 		switch {
 		case g.Epoch == r.device.cluster.Epoch:
-			request.Cursors = append(request.Cursors, &pb.Cursor{Group: uint64(g.ID), Version: uint64(g.Version), Repair: g.Repair, Settled: fresh(g) && !g.Repair})
+			request.Cursors = append(request.Cursors, &pb.Cursor{Group: uint64(g.ID), Version: uint64(g.Version), Repair: g.Repair, Settled: fresh(r.atGoal(t.Name, g)) && !g.Repair})
 		case g.Repair:
 			request.Cursors = append(request.Cursors, &pb.Cursor{ForeignRange: g.Range.Proto(), ForeignDigest: ^g.Digest})
 		default:
@@ -232,6 +231,7 @@ func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
 		}
 		request.Staged = append(request.Staged, staged)
 	}
+	r.nameGoals(t, request, fresh)
 	return request
 }
 
@@ -240,10 +240,6 @@ func (n Need) ranges() (ranges []*pb.Range) {
 		ranges = append(ranges, keys.Proto())
 	}
 	return ranges
-}
-
-func setGoal(s *pb.Staged, goal Group) {
-	s.GoalVersion, s.GoalDigest, s.GoalPosition = uint64(goal.Version), goal.Digest, uint64(goal.Position)
 }
 
 // encode returns the request's frames.

@@ -49,7 +49,10 @@ type run struct {
 	receipts  map[string]record.Position       // each region's highest
 	written   map[record.Table]record.Position // the same for each table, of the uploads that went beside an open reply
 	done      map[record.Table]record.Position // the lowest position among a complete table's groups
-	levelling map[record.Table]levelling
+	goals     map[record.Table]Groups          // see goals.go
+	large     map[record.Table]bool            // a side reply has found it so, and it has yet to come
+	raised    map[record.Table]*raised         // see raised.go
+	levelling map[record.Table]bool            // it has ended with groups apart; true until a reply has begun that takes all to one position
 	refused   map[record.Table]error
 	repaired  map[record.Table]map[record.GroupID]int
 	givenUp   map[record.Table]givenUp

@@ -81,7 +81,7 @@ func (x *reading) suitsSide(n Need, t *Table) bool {
 	r, b := x.run, &x.bulk
 	_, done := r.done[n.Table]
 	_, levelling := r.levelling[n.Table]
-	if levelling || b.large[n.Table] || r.refused[n.Table] != nil || len(t.Stages)+len(t.toSummarize) > 0 {
+	if levelling || b.large[n.Table] || r.large[n.Table] || r.refused[n.Table] != nil || len(t.Stages)+len(t.toSummarize) > 0 {
 		return false
 	}
 	return done || !b.onlyDone && x.table.download.left() > leastBulk && t.Groups.Whole() && t.Groups.Ready(n)
@@ -91,8 +91,7 @@ func (x *reading) suitsSide(n Need, t *Table) bool {
 func (x *reading) handOver(name record.Table, size int64) error {
 	b := &x.bulk
 	_, done := x.run.done[name]
-	perRound := max(leastBulk, int64(float64(b.bytes)*sideRound.Seconds()/time.Since(b.began).Seconds()))
-	large := b.side.bulk.bytes+size > perRound || name == x.table.Name
+	large := b.side.bulk.bytes+size > b.perRound() || name == x.table.Name
 	if large || !done && size > 0 && b.spent+size > x.sideAllowance() {
 		b.large[name], b.onlyDone = large, b.onlyDone || !large
 		b.spent += min(size, leastBulk/2) // that much may be on its way
@@ -106,6 +105,11 @@ func (x *reading) handOver(name record.Table, size int64) error {
 	}
 	x.handedOver[name], x.revision = true, noRevision
 	return nil
+}
+
+// perRound is what the link has carried in a sideRound.
+func (b *bulk) perRound() int64 {
+	return max(leastBulk, int64(float64(b.bytes)*sideRound.Seconds()/time.Since(b.began).Seconds()))
 }
 
 // skipTable reads up to a table's end.

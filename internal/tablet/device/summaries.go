@@ -28,6 +28,8 @@ const summarizedBytes = 8 << 20
 // recordStore is a Store that keeps records, and so can summarize them.
 type recordStore interface {
 	Copy(table record.Table, keys record.Range, visit func(record.Record) error) error
+	// Keys returns where the copy has a record.
+	Keys(RecordName) ([]record.Key, error)
 	// Staged returns a stage's bytes, and the models to read them with.
 	Staged(*Table, *Stage) ([]byte, wire.Models, error)
 }

@@ -25,7 +25,6 @@ type arrival struct {
 	ignored  bool                    // the table is older than a receipt
 	follows  bool                    // the node leaves no group behind that a record has since entered or left
 	digest   *uint32                 // see TableStart.digest
-	heads    heads                   // set if the parts only name goals
 }
 
 func (a *arrival) inSnapshot() bool { return a.stage != nil && a.stage.Size < a.stage.SnapshotSize }
@@ -54,8 +53,12 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	}
 	if x.serves != nil {
 		if err := x.serves.handOver(need.Table, int64(start.EstimatedBytes)); err != nil {
+			x.noteGlimpse(start)
 			return err
 		}
+	}
+	if x.outgrewGlimpse(need.Table, start) {
+		return errOutdated
 	}
 	if err := x.checkReached(start); err != nil {
 		return err
@@ -79,22 +82,18 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 			x.table.leaveBehind(record.GroupID(c.Group))
 		}
 	}
-	if _, known := x.run.targets[t.Name]; !known {
-		x.run.targets[t.Name] = record.Position(start.Position)
+	x.table.ignored = x.table.position < x.run.floor(t.Name)
+	if _, known := x.run.targets[t.Name]; !known || x.run.levelling[t.Name] {
+		x.run.targets[t.Name] = max(x.table.position, x.run.floor(t.Name))
 	}
-	if record.Position(start.Position) < x.run.floor(t.Name) {
-		x.table.ignored = true
+	if x.run.levelling[t.Name] {
+		x.run.levelling[t.Name] = false
 	}
+	x.run.goals[t.Name] = x.goalsAfter(x.table, start)
+	delete(x.glimpses, t.Name)
 	delete(x.run.done, t.Name)
 	if x.run.awaits(t.Name) {
 		delete(x.run.refused, t.Name)
-	}
-	if level, begun := x.run.levelling[t.Name]; begun {
-		level.next = resume
-		x.run.levelling[t.Name] = level
-	}
-	if x.forGoals {
-		x.table.heads = x.table.heldHeads(x.run.device.cluster.Epoch)
 	}
 	x.run.device.report(func(s *Status) {
 		t.download.begin(int64(start.EstimatedBytes))
@@ -128,10 +127,6 @@ func (a *arrival) leaveBehind(group record.GroupID) {
 // part stages one group's bytes as they arrive, and commits them unless they wait for others.
 func (x *reading) part(part *pb.Part) error {
 	t := x.table
-	if x.forGoals {
-		t.noteHead(part)
-		return nil
-	}
 	if observe := x.run.device.config.Observer.Part; observe != nil {
 		observe(t.Name, part)
 	}
@@ -261,9 +256,6 @@ func (x *reading) receive(stage *Stage, part *pb.Part) error {
 }
 
 func (x *reading) commitParts(commit *pb.Commit) error {
-	if x.forGoals {
-		return nil
-	}
 	apply := make([]*Stage, len(commit.Apply))
 	for i, group := range commit.Apply {
 		apply[i] = x.table.staged(record.GroupID(group))
@@ -289,10 +281,6 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	}
 	if end.Error == nil && t.ignored {
 		x.fault(wire.Refuse(wire.CodeUnavailable, "%s is out of step with the receipts", name))
-		return nil
-	}
-	if end.Error == nil && x.forGoals {
-		x.run.takeGoals(t)
 		return nil
 	}
 	if end.Error == nil {
@@ -333,15 +321,24 @@ func endsRequest(refusal *wire.Refusal) bool {
 	return slices.Contains([]string{wire.CodeTokenExpired, wire.CodeUnauthorized, wire.CodeRevoked, wire.CodeEpochChanged, wire.CodeEraseOrdered}, refusal.Code)
 }
 
-// lowest returns the lowest position among the needed groups, once the reply has closed the table.
-func (a *arrival) lowest(epoch uint64) record.Position {
-	lowest := a.position
-	for _, g := range a.Groups {
-		if g.Epoch == epoch && a.behind[g.ID] && a.need.Overlaps(g.Range) {
-			lowest = min(lowest, g.Position)
+// positionOf returns where a needed group stands, once the reply has closed its table.
+func (x *reading) positionOf(t *arrival, g Group) record.Position {
+	if t.behind[g.ID] {
+		return x.run.atGoal(t.Name, g).Position
+	}
+	return max(g.Position, t.position)
+}
+
+// extremes returns the lowest position among the needed groups and the table's own, and the highest among the groups.
+func (x *reading) extremes(t *arrival) (lowest, highest record.Position) {
+	lowest = t.position
+	for _, g := range t.Groups {
+		if g.Epoch == x.run.device.cluster.Epoch && t.need.Overlaps(g.Range) {
+			position := x.positionOf(t, g)
+			lowest, highest = min(lowest, position), max(highest, position)
 		}
 	}
-	return lowest
+	return lowest, highest
 }
 
 // complete moves the groups that had no part to the table's position, and drops the groups and staging that have no more use.
@@ -349,10 +346,10 @@ func (x *reading) complete(t *arrival) error {
 	if t.diverges(x.run.device.cluster.Epoch) {
 		return errForked
 	}
-	lowest := t.lowest(x.run.device.cluster.Epoch)
-	if level := x.run.levelling[t.Name]; lowest < t.position && !t.follows && !level.goals.reached(t) {
+	lowest, highest := x.extremes(t)
+	if lowest < min(highest, t.position) && !t.follows {
 		// A record may lie between two groups. Only a table at one position is sure to have none there.
-		x.run.levelling[t.Name], x.run.targets[t.Name], x.run.done[t.Name], x.run.progressed = level.again(), t.position, lowest, true
+		x.run.levelling[t.Name], x.run.targets[t.Name], x.run.done[t.Name], x.run.progressed = true, t.position, lowest, true
 		return nil
 	}
 	delete(x.run.levelling, t.Name)
@@ -363,10 +360,7 @@ func (x *reading) complete(t *arrival) error {
 			continue
 		}
 		next := g
-		next.Early, next.New = false, false
-		if !t.behind[g.ID] {
-			next.Position = max(g.Position, t.position)
-		}
+		next.Early, next.New, next.Position = false, false, x.positionOf(t, g)
 		if next != g {
 			change.Remove, change.Add = append(change.Remove, g), append(change.Add, next)
 		}
@@ -378,6 +372,11 @@ func (x *reading) complete(t *arrival) error {
 		if err := x.commit(t.need, change); err != nil {
 			return err
 		}
+	}
+	delete(x.run.goals, t.Name)
+	delete(x.run.large, t.Name)
+	if err := x.run.raiseFound(t.Name, lowest); err != nil {
+		return err
 	}
 	// An old model may hold text that has since been deleted.
 	if old := func(m *pb.Model) bool { return m.Id < t.model }; slices.ContainsFunc(t.Models, old) {

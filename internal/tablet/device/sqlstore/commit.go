@@ -301,6 +301,16 @@ func (s *Store) Copy(table record.Table, keys record.Range, visit func(record.Re
 	return s.visit("layer = 0", table, keys, visit)
 }
 
+// Keys returns where the copy has a record.
+func (s *Store) Keys(name device.RecordName) (keys []record.Key, err error) {
+	err = s.read(func(t *tx) {
+		for r := range t.rows("SELECT key FROM stored INDEXED BY stored_by_id WHERE "+ofRecord+" AND layer = 0", name) {
+			keys = append(keys, r.key(0))
+		}
+	})
+	return keys, err
+}
+
 func (s *Store) visit(condition string, table record.Table, keys record.Range, visit func(record.Record) error) error {
 	return s.read(func(t *tx) {
 		for r := range t.rows("SELECT key, body FROM stored WHERE "+inRange+" AND "+condition+" ORDER BY key", table, keys) {
