@@ -2,12 +2,15 @@ package device_test
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -74,17 +77,32 @@ func TestACutReplyHidesNoRecordThatChangedGroups(t *testing.T) {
 // The first group is settled when the link drops. A record then goes there from the last, whose part is still to come.
 func TestASyncThatReconnectsHidesNoRecordThatChangedGroups(t *testing.T) {
 	t.Parallel()
+	for _, goals := range []bool{false, true} {
+		t.Run(fmt.Sprint("goals=", goals), func(t *testing.T) {
+			t.Parallel()
+			moveBehindADrop(t, goals)
+		})
+	}
+}
+
+// moveBehindADrop has the first reply list its goals, or else leave them out as a node of 0.6.0 does.
+func moveBehindADrop(t *testing.T, goals bool) {
 	site := threeGroups(t)
 	proxy, config := site.NewProxy(), site.Config("ana")
 	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
 	tab := newTablet(t, config, orders)
 	tab.sync(site.Ctx)
 	site.Write(orders.Region, edit(pb.Edit_PATCH, orders.Type, "a", "", "n", "2"), devicetest.Noise(orders.Type, "large", "b", 100_000))
+	before := newTablet(t, site.Config("ben"), orders)
+	before.sync(site.Ctx)
 	var requests atomic.Int64
 	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
 		reply := forward()
 		if requests.Add(1) == 1 {
 			site.Write(orders.Region, replace("c", "a"))
+			if !goals {
+				reply = withStart(t, reply, func(start *pb.TableStart) { start.Goals, start.AllGoals = nil, false })
+			}
 			devicetest.Cut(w, reply[:len(reply)/2])
 		}
 		_, _ = w.Write(reply)
@@ -92,6 +110,12 @@ func TestASyncThatReconnectsHidesNoRecordThatChangedGroups(t *testing.T) {
 	tab.sync(site.Ctx)
 	if tab.field(orders, "c", "n") != "1" || tab.field(orders, "a", "n") != "2" {
 		t.Errorf("after %d requests the tablet shows %d records of 7", requests.Load(), len(tab.shown(orders)))
+	}
+	if goals {
+		if !maps.Equal(tab.shown(orders), before.shown(orders)) || !maps.Equal(tab.copyOf(orders, record.Range{}), before.shown(orders)) {
+			t.Error("the table is not as it was when the sync began")
+		}
+		tab.sync(site.Ctx)
 	}
 	tab.sameAsFresh(site, orders)
 }

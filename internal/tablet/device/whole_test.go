@@ -189,6 +189,17 @@ func findFrame(t *testing.T, reply []byte, kind wire.Kind) (start, end int) {
 	}
 }
 
+// withStart returns a reply whose first TableStart has been changed.
+func withStart(t *testing.T, reply []byte, change func(*pb.TableStart)) []byte {
+	from, to := findFrame(t, reply, wire.TableStart)
+	var start pb.TableStart
+	_, payload, _ := wire.ReadFrame(bufio.NewReader(bytes.NewReader(reply[from:to])))
+	must(t, proto.Unmarshal(payload, &start))
+	change(&start)
+	changed, _ := wire.AppendFrame(bytes.Clone(reply[:from]), wire.TableStart, &start)
+	return append(changed, reply[to:]...)
+}
+
 // Such a node does not say that it follows records, so the tablet brings the table to one position.
 func TestATableIsLevelledAfterAnOlderNodeLeftGroupsBehind(t *testing.T) {
 	t.Parallel()
@@ -198,18 +209,12 @@ func TestATableIsLevelledAfterAnOlderNodeLeftGroupsBehind(t *testing.T) {
 	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
 	var requests atomic.Int64
 	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
-		reply := forward()
+		reply := withStart(t, forward(), func(start *pb.TableStart) { start.FollowsRecords, start.Goals, start.AllGoals = false, nil, false })
 		site.Write(orders.Region, edit(pb.Edit_ADD, orders.Type, "a", "", "n", "1"))
 		if requests.Add(1) == 1 {
 			devicetest.Cut(w, reply[:len(reply)/2])
 		}
-		from, to := findFrame(t, reply, wire.TableStart)
-		var start pb.TableStart
-		_, payload, _ := wire.ReadFrame(bufio.NewReader(bytes.NewReader(reply[from:to])))
-		must(t, proto.Unmarshal(payload, &start))
-		start.FollowsRecords = false
-		older, _ := wire.AppendFrame(bytes.Clone(reply[:from]), wire.TableStart, &start)
-		_, _ = w.Write(append(older, reply[to:]...))
+		_, _ = w.Write(reply)
 	})
 	tab := newTablet(t, config, orders)
 	tab.sync(site.Ctx)
