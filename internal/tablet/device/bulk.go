@@ -1,14 +1,13 @@
 package device
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"github.com/grouplog/grouplog/internal/format/record"
 )
 
 // Nothing can overtake a long download on its own connection, since the node's socket may already hold megabytes of it.
-// So while a round is bulk, the device opens a side reply: a live one for its other tables, which also takes its edits.
+// So while a round is bulk, the device opens a side reply: a live one for its tables, which also takes its edits.
 // It serves that between two pieces of the bulk, so the engine still does one thing at a time. The first reply's frames for those tables are skipped.
 
 const (
@@ -19,7 +18,9 @@ const (
 
 // bulk is a round's download, and what goes on beside it.
 type bulk struct {
-	began   time.Time // its first bytes
+	asked   time.Time     // zero in a live reply's later rounds
+	waited  time.Duration // from then until its first bytes
+	began   time.Time     // its first bytes
 	bytes   int64
 	slow    bool
 	served  time.Time // until then the bulk has the device to itself
@@ -32,8 +33,7 @@ type bulk struct {
 	chosen   time.Time
 	pause    time.Duration // between choices, beyond a second
 	spent    int64
-	large    map[record.Table]bool // are kept from the side
-	onlyDone bool                  // so are all that the round has yet to bring
+	onlyDone bool // the tables that the round has yet to bring are kept from the side
 }
 
 // giveWay is called after each piece of a table, and does what is urgent if the round is bulk.
@@ -41,22 +41,22 @@ func (x *reading) giveWay(received int) error {
 	b, now := &x.bulk, time.Now()
 	b.bytes += int64(received)
 	if b.began.IsZero() {
-		b.began = now
+		b.began, b.waited = now, now.Sub(cmp.Or(b.asked, now))
 	}
 	if !b.slow {
 		lasted, size := now.Sub(b.began), x.bulkSize()
 		if x.serves != nil || lasted < bulkAfter || size < leastBulk || lasted.Seconds()*float64(size) < bulkFor.Seconds()*float64(b.bytes) {
 			return nil
 		}
-		b.slow, b.ranked, b.large = true, x.run.seen, map[record.Table]bool{}
+		b.slow, b.ranked = true, x.run.seen
 		x.run.device.Edited()
 	}
 	if now.Before(b.served) {
 		return nil
 	}
-	x.run.bulkLeft = x.table.download.left()
-	defer func() { b.served, x.run.bulkLeft = time.Now().Add(time.Since(now)), 0 }()
-	for _, step := range []func() error{x.checkRank, x.uploadUrgent, x.readSide, x.chooseSide} {
+	x.run.bulkLeft, x.run.downloading = x.table.download.left(), x.table
+	defer func() { b.served, x.run.bulkLeft, x.run.downloading = time.Now().Add(time.Since(now)), 0, nil }()
+	for _, step := range []func() error{x.checkRank, x.uploadUrgent, x.readSide, x.chooseSide, x.fetchChanged} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -88,7 +88,7 @@ func (x *reading) keepGlimpses() {
 	r := x.run
 	for table, g := range x.glimpses {
 		if _, known := r.targets[table]; !known {
-			r.targets[table], r.goals[table], r.large[table] = max(g.position, r.floor(table)), g.goals, true
+			r.targets[table], r.goals[table] = max(g.position, r.floor(table)), g.goals
 		}
 	}
 }
@@ -114,12 +114,16 @@ func (r *run) atGoal(table record.Table, g Group) Group {
 	return g
 }
 
+// hasReached reports whether the copy is at a goal, or beyond it. A group's versions are above its ancestors'.
+func (t *Table) hasReached(goal Group) bool {
+	return slices.ContainsFunc(t.Groups.overlapping(goal.Range), func(g Group) bool { return g.Epoch == goal.Epoch && g.Version >= goal.Version && !g.Repair })
+}
+
 // nameGoals gives a request the goals that are fresh enough and have yet to be reached, whether or not their parts have begun.
 func (r *run) nameGoals(t *Table, request *pb.TableRequest, fresh func(Group) bool) {
 	for _, goal := range r.goals[t.Name] {
-		passed := func(g Group) bool { return g.Repair || g.Epoch == goal.Epoch && g.Version >= goal.Version }
 		held := t.Groups.overlapping(goal.Range)
-		if !fresh(goal) || slices.ContainsFunc(held, passed) {
+		if !fresh(goal) || t.hasReached(goal) || slices.ContainsFunc(held, func(g Group) bool { return g.Repair }) {
 			continue
 		}
 		at := slices.IndexFunc(request.Staged, func(s *pb.Staged) bool { return record.GroupID(s.Group) == goal.ID })

@@ -84,6 +84,8 @@ func (x *reading) reportLive() error {
 		r.device.movedAt = time.Time{}
 	}
 	x.watching, r.progressed = true, true
+	clear(r.busy)
+	r.askedAgain = 0
 	phase := UpToDate
 	if r.waitsForOutage() || len(x.withoutEcho()) > 0 {
 		phase = Waiting

@@ -137,7 +137,7 @@ func (x *reading) raiseTargets(u *Upload, receipt *pb.Receipt) (err error) {
 	r := x.run
 	var keys map[record.Table][]record.Key
 	// Under Live the keys matter only beside a long download, since the other tables follow their heads.
-	if (len(r.targets) > 0 || x.beside) && (!r.live || !x.beside || r.bulkLeft > 0) && !metMove(receipt) {
+	if (len(r.targets) > 0 || x.beside) && (!r.live || !x.beside || r.downloading != nil) && !metMove(receipt) {
 		keys, err = r.editedKeys(u)
 	}
 	for i, region := range u.regions() {

@@ -65,7 +65,8 @@ type askedTable struct {
 	adds     []Add            // likewise
 	sums     []Sum            // see counted.go
 	lastEdit int64
-	arrived  bool // its latest round has left it whole, so the node knows its cursors
+	ahead    *ahead // set if it is the table that the first reply is bringing; see changed.go
+	arrived  bool   // its latest round has left it whole, so the node knows its cursors
 }
 
 // request sends one request and reads its reply. It returns nil if nothing in it met a fault.
@@ -110,6 +111,7 @@ func (x *reading) request(ctx context.Context) (err error) {
 // open sends the request and reads the reply's Hello. Unless it fails, the caller must close the reply.
 func (x *reading) open(ctx context.Context, patience time.Duration) (err error) {
 	x.ctx, x.plan, x.revision = ctx, new(plan), x.run.seen
+	x.bulk.asked = time.Now()
 	x.reply, err = x.run.device.client.Stream(ctx, exchange.Request{
 		Prepare: x.prepare, Connected: x.connected, Patience: patience,
 		Header: wire.AskHeartbeat(x.run.liveHeartbeat()), Heartbeat: wire.WaitingHeartbeat,
@@ -152,6 +154,9 @@ func (x *reading) adopt(p *plan) (exchange.Request, error) {
 		x.tables[number] = askedTable{}
 		if i < len(p.needs) {
 			x.tables[number] = askedTable{Need: p.needs[i], request: request, writers: p.writers[i], adds: p.adds, sums: p.sums, lastEdit: p.lastEdit}
+			if x.run.isDownloading(p.needs[i].Table) {
+				x.tables[number].ahead = p.ahead
+			}
 			delete(x.handedOver, p.needs[i].Table)
 		}
 	}
@@ -259,12 +264,16 @@ func (x *reading) round() error {
 		case kind == wire.End && !inside:
 			return x.end()
 		default:
-			err = fmt.Errorf("the reply has a frame of kind %d out of place", kind)
+			err = errOutOfPlace(kind)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func errOutOfPlace(kind wire.Kind) error {
+	return fmt.Errorf("the reply has a frame of kind %d out of place", kind)
 }
 
 // modelsCut counts a TableStart that did not arrive. Its models cannot be resumed, so a link that never carries them gets zstd,
@@ -302,7 +311,7 @@ func (x *reading) end() error {
 
 func (x *reading) overlooked(n Need) bool {
 	_, done := x.run.done[n.Table]
-	return !x.forScopes && !done && x.run.refused[n.Table] == nil
+	return !x.forScopes && !done && !x.run.isDownloading(n.Table) && x.run.refused[n.Table] == nil
 }
 
 // fault notes a transient fault that does not end the reply.

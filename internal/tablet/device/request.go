@@ -27,6 +27,7 @@ type plan struct {
 	beside  bool              // its uploads go while a reply is open that has not asked about them
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
+	ahead    *ahead                      // see changed.go
 	holdings map[record.Table][]*holding // that its summaries describe
 
 	writers   map[int][]Chain // for each table, those that it is asked about; see reached.go
@@ -98,6 +99,7 @@ func (r *run) plan() (*plan, error) {
 			return nil, err
 		}
 		_, table.Levels = r.targets[n.Table]
+		table.First = Need{Ranges: r.urgent[n.Table]}.ranges()
 	}
 	r.nameHome(p)
 	return p, cmp.Or(r.summarize(p), r.askReached(p))
@@ -121,6 +123,9 @@ func (r *run) addTable(p *plan, n Need, fresh func(Group) bool) (_ *pb.TableRequ
 		return nil, err
 	}
 	table := r.describe(n, fresh)
+	if r.isDownloading(n.Table) {
+		r.askAhead(p, table)
+	}
 	if !r.wholeValues[n.Table] {
 		table.Own, err = r.device.store.OwnValues(n.Table)
 	}

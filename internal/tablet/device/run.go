@@ -21,7 +21,9 @@ type run struct {
 	serverTime int64 // the Unix time in the latest Hello
 	heardAt    time.Time
 
-	bulkLeft     int64 // bytes of the table that waits while urgent work is done
+	bulkLeft     int64    // bytes of the table that waits while urgent work is done
+	downloading  *arrival // that table
+	askedAgain   int64    // about the bytes that it has cost to fetch changed groups first; see changed.go
 	finished     time.Time
 	began        time.Time
 	lastEdit     int64
@@ -51,6 +53,8 @@ type run struct {
 	done      map[record.Table]record.Position // the lowest position among a complete table's groups
 	goals     map[record.Table]Groups          // see goals.go
 	large     map[record.Table]bool            // a side reply has found it so, and it has yet to come
+	busy      map[record.Table]bool            // its changes have been too large for a side reply, which is not worth trying again in this sync
+	urgent    map[record.Table][]record.Range  // see changed.go
 	raised    map[record.Table]*raised         // see raised.go
 	levelling map[record.Table]bool            // it has ended with groups apart; true until a reply has begun that takes all to one position
 	refused   map[record.Table]error

@@ -45,6 +45,12 @@ func (x *reading) chooseSide() error {
 			needs, spent = append(needs, n), spent+x.cursorBytes(n, t)
 		}
 	}
+	// It comes last, so that the side has glimpsed any large table before this one can turn out too busy.
+	if own := x.table; x.mayFollowOwn() && !slices.ContainsFunc(needs, own.need.sameTable) {
+		if bytes := x.cursorBytes(own.need, &Table{Groups: r.destined(own)}); spent+bytes <= x.sideAllowance() {
+			needs, spent = append(needs, own.need), spent+bytes
+		}
+	}
 	if len(needs) <= len(b.needs) {
 		return nil
 	}
@@ -81,7 +87,7 @@ func (x *reading) suitsSide(n Need, t *Table) bool {
 	r, b := x.run, &x.bulk
 	_, done := r.done[n.Table]
 	_, levelling := r.levelling[n.Table]
-	if levelling || b.large[n.Table] || r.large[n.Table] || r.refused[n.Table] != nil || len(t.Stages)+len(t.toSummarize) > 0 {
+	if levelling || r.large[n.Table] || r.busy[n.Table] || r.refused[n.Table] != nil || len(t.Stages)+len(t.toSummarize) > 0 {
 		return false
 	}
 	return done || !b.onlyDone && x.table.download.left() > leastBulk && t.Groups.Whole() && t.Groups.Ready(n)
@@ -93,18 +99,23 @@ func (x *reading) handOver(name record.Table, size int64) error {
 	_, done := x.run.done[name]
 	large := b.side.bulk.bytes+size > b.perRound() || name == x.table.Name
 	if large || !done && size > 0 && b.spent+size > x.sideAllowance() {
-		b.large[name], b.onlyDone = large, b.onlyDone || !large
+		x.run.large[name], x.run.busy[name], b.onlyDone = large && !done, large && done, b.onlyDone || !large
 		b.spent += min(size, leastBulk/2) // that much may be on its way
 		return errBulkOnSide
 	}
 	if !done {
 		b.spent += size
 	}
+	x.skipLater(name)
+	return nil
+}
+
+// skipLater has the reply pass over a table from its next start on, until it has been asked for again.
+func (x *reading) skipLater(name record.Table) {
 	if x.handedOver == nil {
 		x.handedOver = map[record.Table]bool{}
 	}
 	x.handedOver[name], x.revision = true, noRevision
-	return nil
 }
 
 // perRound is what the link has carried in a sideRound.

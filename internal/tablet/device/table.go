@@ -16,15 +16,17 @@ import (
 // arrival is the table whose parts are being read.
 type arrival struct {
 	*Table
-	index    uint32
-	need     Need
-	position record.Position
-	model    uint32                  // the table's newest
-	behind   map[record.GroupID]bool // groups that the reply does not bring to the table's position
-	stage    *Stage                  // the latest part's
-	ignored  bool                    // the table is older than a receipt
-	follows  bool                    // the node leaves no group behind that a record has since entered or left
-	digest   *uint32                 // see TableStart.digest
+	index     uint32
+	need      Need
+	position  record.Position
+	model     uint32                  // the table's newest
+	behind    map[record.GroupID]bool // groups that the reply does not bring to the table's position
+	stage     *Stage                  // the latest part's
+	ignored   bool                    // the table is older than a receipt
+	follows   bool                    // the node leaves no group behind that a record has since entered or left
+	digest    *uint32                 // see TableStart.digest
+	allGoals  bool                    // the run's goals have every group that the reply is to bring
+	overtaken bool                    // the side reply has taken some of its groups further; see changed.go
 }
 
 func (a *arrival) inSnapshot() bool { return a.stage != nil && a.stage.Size < a.stage.SnapshotSize }
@@ -51,6 +53,9 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if x.handedOver[need.Table] {
 		return x.skipTable()
 	}
+	if x.tables[start.Table].ahead != nil {
+		return x.readAhead(start)
+	}
 	if x.serves != nil {
 		if err := x.serves.handOver(need.Table, int64(start.EstimatedBytes)); err != nil {
 			x.noteGlimpse(start)
@@ -60,23 +65,15 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if x.outgrewGlimpse(need.Table, start) {
 		return errOutdated
 	}
-	if err := x.checkReached(start); err != nil {
-		return err
-	}
 	t := x.run.device.tables[need.Table]
 	if t == nil {
 		t = &Table{Name: need.Table}
-		x.run.device.mu.Lock()
-		x.run.device.tables[need.Table] = t
-		x.run.device.mu.Unlock()
 	}
-	if n := len(start.Successors); n > 0 {
-		if err := x.run.device.store.NoteSuccessors(t.Name, start.Successors); err != nil {
-			return err
-		}
-		t.LastSuccessor = start.Successors[n-1].Position
+	if err := x.takeStart(t, start); err != nil {
+		return err
 	}
 	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model, follows: start.FollowsRecords, digest: start.Digest}
+	x.table.allGoals = start.AllGoals
 	for _, c := range x.tables[start.Table].request.Cursors {
 		if c.Settled {
 			x.table.leaveBehind(record.GroupID(c.Group))
@@ -99,6 +96,25 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		t.download.begin(int64(start.EstimatedBytes))
 		s.Phase, s.PartEstimate = Downloading, s.PartBytes+int64(start.EstimatedBytes)+x.run.bulkLeft
 	})
+	return nil
+}
+
+// takeStart stores what a table's parts need, unless they must not be taken yet.
+func (x *reading) takeStart(t *Table, start *pb.TableStart) error {
+	if err := x.checkReached(start); err != nil {
+		return err
+	}
+	if x.run.device.tables[t.Name] == nil {
+		x.run.device.mu.Lock()
+		x.run.device.tables[t.Name] = t
+		x.run.device.mu.Unlock()
+	}
+	if n := len(start.Successors); n > 0 {
+		if err := x.run.device.store.NoteSuccessors(t.Name, start.Successors); err != nil {
+			return err
+		}
+		t.LastSuccessor = start.Successors[n-1].Position
+	}
 	if len(start.Models) == 0 {
 		return nil
 	}
@@ -279,9 +295,16 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	if t != nil {
 		t.toSummarize = end.Summarize
 	}
+	followed := x.followsOwn()
+	if followed != nil {
+		x.bulk.closeSide()
+	}
 	if end.Error == nil && t.ignored {
 		x.fault(wire.Refuse(wire.CodeUnavailable, "%s is out of step with the receipts", name))
 		return nil
+	}
+	if end.Error == nil && t.overtaken {
+		return x.endOvertaken(t, followed)
 	}
 	if end.Error == nil {
 		return x.complete(t)
@@ -375,6 +398,7 @@ func (x *reading) complete(t *arrival) error {
 	}
 	delete(x.run.goals, t.Name)
 	delete(x.run.large, t.Name)
+	delete(x.run.urgent, t.Name)
 	if err := x.run.raiseFound(t.Name, lowest); err != nil {
 		return err
 	}

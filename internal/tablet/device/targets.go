@@ -8,6 +8,7 @@ import (
 
 func (r *run) forgetPositions() {
 	r.levelling, r.written = map[record.Table]bool{}, map[record.Table]record.Position{}
+	r.busy, r.urgent, r.askedAgain = map[record.Table]bool{}, map[record.Table][]record.Range{}, 0
 	r.goals, r.raised, r.large = map[record.Table]Groups{}, map[record.Table]*raised{}, map[record.Table]bool{}
 	r.targets, r.receipts, r.done = map[record.Table]record.Position{}, map[string]record.Position{}, map[record.Table]record.Position{}
 }
