@@ -113,6 +113,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | *[Outlines](outlines.md)* | What must a saved edit keep, if an earlier one can fail after a restore? The next entry takes most of it away |
 | [Parking after a restore](park-after-restore.md) | Which calls can be made again by themselves, and what code does refusing the rest save? |
 | [Showing waiting edits](waiting-edits.md) | On which record does an edit without a receipt show, and does the copy hold it already? |
+| [Goals](goals.md) | How does a sync end while its table grows faster than its link? |
 | [Thinned snapshots](thinned-snapshots.md) | How do syncs that are all cut short complete, if the log is trimmed between them? |
 | [Room on a full disk](room-on-a-full-disk.md) | How does a tablet send its edits and drop a need when no space is left? |
 | [Silent links](silent-links.md) | How is a dead connection told from a slow one? |
