@@ -66,6 +66,12 @@ For the whole fleet's 20,000 tables it is at most 600 CPU-seconds, or 5 ms for e
 The audit of a model searched each record once for every word, and was 10% of a day's history. It now lists the words by their first four bytes, and passes over a record once.
 Sending a model as a difference from the last was not built.
 
+## An import after a few other rows
+
+Sixteen rows give a table its first model. An import of unlike rows was then coded with that until the background review came round, and its log stays so. In `TestAnImportIsNotCodedWithTheModelOfAFewUnlikeRows`, 1,500 rows took 163 kB after 20 others, and 8.9 kB alone.
+Now a batch trains a model on the spot if it has 128 puts, twice as many as the last model was trained on, and as many as the table has records. The model must save 12%, as any other. The test's import then takes under 1.1 times its bytes alone.
+That holds up the shard for 15 to 30 ms, at most once for each doubling of a table. An import into a table that is larger than one batch still waits for the review, since a model of that batch alone would code the other records badly.
+
 ## Letting deleted text go
 
 A model holds words that at least ten records had. If those records are deleted, the words must leave too.

@@ -42,9 +42,31 @@ An import in small batches is bulk too, but no round of it is. So after each 64 
 
 A link with a deep shared queue adds its delay to each round trip. That was not measured, nor was the cost of the handshakes in a storm of new tablets.
 
+## The table that is downloading
+
+Most apps have one main table, and a change to it waited for the whole download.
+
+| Option | Why not, or why |
+|---|---|
+| The side reply follows the groups that have come | It misses the others. Each new group needs an amendment, which a browser cannot send |
+| It only rings, and the tablet asks again | Three round trips and what is in flight, for every change |
+| It fetches a group that has yet to come | It gets half the link, and the group comes twice. That is the last column below |
+| **It follows the table from its [goals](goals.md) on** | Chosen. Its cursors never change. A change to a group that has come costs its own bytes. For another, the tablet asks again with that group first, and the goals keep the rest of the work as it was |
+
+2.6 MB on 400 kbit/s without delay, in seconds, one run each. The last group has 160 kB, which takes the link 3.2 s.
+
+| The change is in | Before | Now | By a second engine |
+|---|--:|--:|--:|
+| A group that has come | 50.4 | 0.5 | 0.2 |
+| A group that an import leaves alone | 50.5 | 0.5 | |
+| The group that comes last | 50.5 | 4.1 | 13.8 |
+
+If the side reply has skipped nothing, the whole table stands at its last round, and is complete without another request.
+Asking again is paid from a second sixteenth of the bytes. It is left out if over a quarter of the groups to come have changed, or the node took 5 s to answer, so that a storm's tablets do not queue twice.
+
 ## What still waits
 
-- Changes to the very table that is downloading. Edits to it do not.
+- Changes to the downloading table once they have used up the side's share, or one round of them has been over two seconds of the link. So do those to a table whose reply could not list all its goals, or that is being levelled.
 - Changes during a bulk of under about 85 kB, which pays for no handshake. Below 200 kbit/s that is more than a few seconds.
 - Behind a proxy, changes that stand behind a long stream of small ones, since there is no turn to time.
 - Changes during a long upload: under `Live` for one request of 256 kB or more, and under `Sync` to its end.

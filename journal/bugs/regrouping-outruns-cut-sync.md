@@ -1,6 +1,6 @@
-# Regrouping can outrun a link that keeps dropping
+# Regrouping outran a link that kept dropping
 
-**Fixed in part.** **Found by** the model that fixed [moves-starve-later-groups](moves-starve-later-groups.md).
+**Found by** the model that fixed [moves-starve-later-groups](moves-starve-later-groups.md).
 
 **How it shows.** A new tablet needs 100 kB in ten groups. Its link drops every 20 kB, of which under 4 kB reach its store. At each drop, three small records change places. One run of each:
 
@@ -28,6 +28,7 @@ A trace of the third row showed two more causes. A thinned snapshot's chunks hel
 
 **Failed try.** Asking for the finer summary sooner, once a thinned snapshot had been given up. It saved one connection of 33.
 
-**Left.** Writes that take most of what the link carries. A merged group exists only from its merge on, so no part of it can stay at an earlier position, and the link must carry every change. The planner could go on with the closed groups: finish the begun one, and send a snapshot of its lacking sibling. That changes which snapshots a replica must keep, and does not help once a trim has taken them. Not attempted.
+**The rest** was writes that take most of what the link carries. A merged group exists only from its merge on, so the link had to carry every change.
+With [goals](../goals.md) the planner goes on with the closed groups, and the last case ends after 23 connections, as many as on a quiet table. That does not help once a trim by hand has taken their snapshots.
 
-**Tests.** `TestASyncEndsWhileARegroupingFollowsEveryDropToo`, which fails without either half of the fix. The script of this name plays it with the writes, and is expected to fail.
+**Test.** `TestASyncEndsWhileARegroupingFollowsEveryDropToo`, with and without the writes.
