@@ -1095,6 +1095,75 @@ func (x *FileFlags) GetApplied() []bool {
 	return nil
 }
 
+// FileErasing asks a shard of the catalog to delete the files of erased records, and answers.
+type FileErasing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"` // the number of the last erasure that the caller waits for
+	GraceMs       int64                  `protobuf:"varint,2,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
+	Hashes        []string               `protobuf:"bytes,3,rep,name=hashes,proto3" json:"hashes,omitempty"` // that have been deleted lately
+	Waits         bool                   `protobuf:"varint,4,opt,name=waits,proto3" json:"waits,omitempty"`  // others are in their grace
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileErasing) Reset() {
+	*x = FileErasing{}
+	mi := &file_files_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileErasing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileErasing) ProtoMessage() {}
+
+func (x *FileErasing) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileErasing.ProtoReflect.Descriptor instead.
+func (*FileErasing) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FileErasing) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *FileErasing) GetGraceMs() int64 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
+}
+
+func (x *FileErasing) GetHashes() []string {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *FileErasing) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
 var File_files_proto protoreflect.FileDescriptor
 
 const file_files_proto_rawDesc = "" +
@@ -1194,7 +1263,12 @@ const file_files_proto_rawDesc = "" +
 	"unreadable\x18\x03 \x03(\bR\n" +
 	"unreadable\x12\x16\n" +
 	"\x06absent\x18\x04 \x03(\bR\x06absent\x12\x18\n" +
-	"\aapplied\x18\x05 \x03(\bR\aappliedB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\aapplied\x18\x05 \x03(\bR\aapplied\"p\n" +
+	"\vFileErasing\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x19\n" +
+	"\bgrace_ms\x18\x02 \x01(\x03R\agraceMs\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\tR\x06hashes\x12\x14\n" +
+	"\x05waits\x18\x04 \x01(\bR\x05waitsB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_files_proto_rawDescOnce sync.Once
@@ -1208,7 +1282,7 @@ func file_files_proto_rawDescGZIP() []byte {
 	return file_files_proto_rawDescData
 }
 
-var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_files_proto_goTypes = []any{
 	(*StoredFile)(nil),   // 0: grouplog.v1.StoredFile
 	(*FileUse)(nil),      // 1: grouplog.v1.FileUse
@@ -1225,13 +1299,14 @@ var file_files_proto_goTypes = []any{
 	(*FilePart)(nil),     // 12: grouplog.v1.FilePart
 	(*FileCheck)(nil),    // 13: grouplog.v1.FileCheck
 	(*FileFlags)(nil),    // 14: grouplog.v1.FileFlags
-	nil,                  // 15: grouplog.v1.Reader.SinceMsEntry
-	nil,                  // 16: grouplog.v1.Readers.SubjectsEntry
+	(*FileErasing)(nil),  // 15: grouplog.v1.FileErasing
+	nil,                  // 16: grouplog.v1.Reader.SinceMsEntry
+	nil,                  // 17: grouplog.v1.Readers.SubjectsEntry
 }
 var file_files_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.FileUses.uses:type_name -> grouplog.v1.FileUse
-	15, // 1: grouplog.v1.Reader.since_ms:type_name -> grouplog.v1.Reader.SinceMsEntry
-	16, // 2: grouplog.v1.Readers.subjects:type_name -> grouplog.v1.Readers.SubjectsEntry
+	16, // 1: grouplog.v1.Reader.since_ms:type_name -> grouplog.v1.Reader.SinceMsEntry
+	17, // 2: grouplog.v1.Readers.subjects:type_name -> grouplog.v1.Readers.SubjectsEntry
 	0,  // 3: grouplog.v1.FileAnswer.file:type_name -> grouplog.v1.StoredFile
 	9,  // 4: grouplog.v1.FileAnswers.answers:type_name -> grouplog.v1.FileAnswer
 	0,  // 5: grouplog.v1.FileChange.file:type_name -> grouplog.v1.StoredFile
@@ -1256,7 +1331,7 @@ func file_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_files_proto_rawDesc), len(file_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

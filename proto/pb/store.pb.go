@@ -316,6 +316,7 @@ type LocalState struct {
 	Snapshots     []*LocalState_Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // oldest first
 	Trimmed       uint64                 `protobuf:"varint,2,opt,name=trimmed,proto3" json:"trimmed,omitempty"`    // the log up to this version is no longer offered
 	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`        // and up to this one it is deleted
+	Redacted      uint64                 `protobuf:"varint,4,opt,name=redacted,proto3" json:"redacted,omitempty"`  // up to this one it lacks erased values, so it no longer adds up to the group's digests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +372,66 @@ func (x *LocalState) GetSwept() uint64 {
 	return 0
 }
 
+func (x *LocalState) GetRedacted() uint64 {
+	if x != nil {
+		return x.Redacted
+	}
+	return 0
+}
+
+// Redaction orders every replica to take erased values out of what it keeps of some tables' past.
+type Redaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Erasures      []*Erasure             `protobuf:"bytes,1,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	Tables        []*Redaction_Table     `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redaction) Reset() {
+	*x = Redaction{}
+	mi := &file_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redaction) ProtoMessage() {}
+
+func (x *Redaction) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redaction.ProtoReflect.Descriptor instead.
+func (*Redaction) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Redaction) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+func (x *Redaction) GetTables() []*Redaction_Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 // History lists the log entries of one Raft entry, for trimming and for the change feed.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +445,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +457,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +470,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *History) GetTimeMs() int64 {
@@ -453,7 +514,7 @@ type Revisions struct {
 
 func (x *Revisions) Reset() {
 	*x = Revisions{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +526,7 @@ func (x *Revisions) String() string {
 func (*Revisions) ProtoMessage() {}
 
 func (x *Revisions) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +539,7 @@ func (x *Revisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revisions.ProtoReflect.Descriptor instead.
 func (*Revisions) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revisions) GetOffset() uint64 {
@@ -521,7 +582,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +594,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +607,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settlement) GetThrough() uint64 {
@@ -590,7 +651,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +663,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +676,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watermark) GetLast() uint64 {
@@ -699,7 +760,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +772,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +785,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -755,7 +816,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +828,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +841,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetSequence() uint64 {
@@ -831,7 +892,7 @@ type StoredReceipt struct {
 
 func (x *StoredReceipt) Reset() {
 	*x = StoredReceipt{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +904,7 @@ func (x *StoredReceipt) String() string {
 func (*StoredReceipt) ProtoMessage() {}
 
 func (x *StoredReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +917,7 @@ func (x *StoredReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReceipt.ProtoReflect.Descriptor instead.
 func (*StoredReceipt) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredReceipt) GetSum() uint64 {
@@ -908,7 +969,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +981,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +994,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Submission) GetDevice() string {
@@ -1030,7 +1091,7 @@ type UploadCall struct {
 
 func (x *UploadCall) Reset() {
 	*x = UploadCall{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1103,7 @@ func (x *UploadCall) String() string {
 func (*UploadCall) ProtoMessage() {}
 
 func (x *UploadCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1116,7 @@ func (x *UploadCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCall.ProtoReflect.Descriptor instead.
 func (*UploadCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadCall) GetSubmissions() []*Submission {
@@ -1082,7 +1143,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1155,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1168,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadReply) GetReceipts() []*Receipt {
@@ -1135,7 +1196,7 @@ type RegroupTotals struct {
 
 func (x *RegroupTotals) Reset() {
 	*x = RegroupTotals{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1208,7 @@ func (x *RegroupTotals) String() string {
 func (*RegroupTotals) ProtoMessage() {}
 
 func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1221,7 @@ func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegroupTotals.ProtoReflect.Descriptor instead.
 func (*RegroupTotals) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegroupTotals) GetSplits() uint64 {
@@ -1188,7 +1249,7 @@ type TrimCall struct {
 
 func (x *TrimCall) Reset() {
 	*x = TrimCall{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1261,7 @@ func (x *TrimCall) String() string {
 func (*TrimCall) ProtoMessage() {}
 
 func (x *TrimCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1274,7 @@ func (x *TrimCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimCall.ProtoReflect.Descriptor instead.
 func (*TrimCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrimCall) GetBeforeMs() int64 {
@@ -1246,7 +1307,7 @@ type TrimReply struct {
 
 func (x *TrimReply) Reset() {
 	*x = TrimReply{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1319,7 @@ func (x *TrimReply) String() string {
 func (*TrimReply) ProtoMessage() {}
 
 func (x *TrimReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1332,7 @@ func (x *TrimReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimReply.ProtoReflect.Descriptor instead.
 func (*TrimReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimReply) GetHorizon() uint64 {
@@ -1303,7 +1364,7 @@ type TablesCall struct {
 
 func (x *TablesCall) Reset() {
 	*x = TablesCall{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1376,7 @@ func (x *TablesCall) String() string {
 func (*TablesCall) ProtoMessage() {}
 
 func (x *TablesCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1389,7 @@ func (x *TablesCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesCall.ProtoReflect.Descriptor instead.
 func (*TablesCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TablesCall) GetShard() uint32 {
@@ -1438,7 +1499,7 @@ type TablesHeader struct {
 
 func (x *TablesHeader) Reset() {
 	*x = TablesHeader{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1511,7 @@ func (x *TablesHeader) String() string {
 func (*TablesHeader) ProtoMessage() {}
 
 func (x *TablesHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1524,7 @@ func (x *TablesHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesHeader.ProtoReflect.Descriptor instead.
 func (*TablesHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TablesHeader) GetSnapshotBytes() uint64 {
@@ -1527,13 +1588,14 @@ type Erased struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // its log up to here
 	Models        uint32                 `protobuf:"varint,2,opt,name=models,proto3" json:"models,omitempty"`     // so many of its models
+	Redacted      uint64                 `protobuf:"varint,3,opt,name=redacted,proto3" json:"redacted,omitempty"` // the values of the shard's erasures up to this position
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1607,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1620,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Erased) GetPosition() uint64 {
@@ -1571,6 +1633,13 @@ func (x *Erased) GetPosition() uint64 {
 func (x *Erased) GetModels() uint32 {
 	if x != nil {
 		return x.Models
+	}
+	return 0
+}
+
+func (x *Erased) GetRedacted() uint64 {
+	if x != nil {
+		return x.Redacted
 	}
 	return 0
 }
@@ -1588,7 +1657,7 @@ type TableETags struct {
 
 func (x *TableETags) Reset() {
 	*x = TableETags{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1669,7 @@ func (x *TableETags) String() string {
 func (*TableETags) ProtoMessage() {}
 
 func (x *TableETags) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1682,7 @@ func (x *TableETags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableETags.ProtoReflect.Descriptor instead.
 func (*TableETags) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableETags) GetEtags() []uint64 {
@@ -1656,7 +1725,7 @@ type CallReply struct {
 
 func (x *CallReply) Reset() {
 	*x = CallReply{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1737,7 @@ func (x *CallReply) String() string {
 func (*CallReply) ProtoMessage() {}
 
 func (x *CallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1750,7 @@ func (x *CallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReply.ProtoReflect.Descriptor instead.
 func (*CallReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CallReply) GetReply() []byte {
@@ -1726,7 +1795,7 @@ type LocalState_Snapshot struct {
 
 func (x *LocalState_Snapshot) Reset() {
 	*x = LocalState_Snapshot{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1807,7 @@ func (x *LocalState_Snapshot) String() string {
 func (*LocalState_Snapshot) ProtoMessage() {}
 
 func (x *LocalState_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,6 +1914,66 @@ func (x *LocalState_Snapshot) GetShardLogBytes() uint64 {
 	return 0
 }
 
+type Redaction_Table struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Versions      map[uint64]uint64      `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of each group that it had. Later ones stay as they are
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redaction_Table) Reset() {
+	*x = Redaction_Table{}
+	mi := &file_store_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redaction_Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redaction_Table) ProtoMessage() {}
+
+func (x *Redaction_Table) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redaction_Table.ProtoReflect.Descriptor instead.
+func (*Redaction_Table) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Redaction_Table) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Redaction_Table) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Redaction_Table) GetVersions() map[uint64]uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 type History_Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -1857,7 +1986,7 @@ type History_Table struct {
 
 func (x *History_Table) Reset() {
 	*x = History_Table{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1998,7 @@ func (x *History_Table) String() string {
 func (*History_Table) ProtoMessage() {}
 
 func (x *History_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2011,7 @@ func (x *History_Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History_Table.ProtoReflect.Descriptor instead.
 func (*History_Table) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5, 0}
+	return file_store_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *History_Table) GetType() string {
@@ -1937,7 +2066,7 @@ type History_Record struct {
 
 func (x *History_Record) Reset() {
 	*x = History_Record{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2078,7 @@ func (x *History_Record) String() string {
 func (*History_Record) ProtoMessage() {}
 
 func (x *History_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2091,7 @@ func (x *History_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History_Record.ProtoReflect.Descriptor instead.
 func (*History_Record) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5, 1}
+	return file_store_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *History_Record) GetCall() uint32 {
@@ -2074,7 +2203,7 @@ type History_Change struct {
 
 func (x *History_Change) Reset() {
 	*x = History_Change{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2215,7 @@ func (x *History_Change) String() string {
 func (*History_Change) ProtoMessage() {}
 
 func (x *History_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2228,7 @@ func (x *History_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History_Change.ProtoReflect.Descriptor instead.
 func (*History_Change) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5, 2}
+	return file_store_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *History_Change) GetPosition() uint64 {
@@ -2193,12 +2322,13 @@ const file_store_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\x04R\aparents\x12\x1a\n" +
 	"\bchildren\x18\x04 \x03(\x04R\bchildren\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\x05 \x01(\x03R\tcreatedMs\"\xfb\x03\n" +
+	"created_ms\x18\x05 \x01(\x03R\tcreatedMs\"\x97\x04\n" +
 	"\n" +
 	"LocalState\x12>\n" +
 	"\tsnapshots\x18\x01 \x03(\v2 .grouplog.v1.LocalState.SnapshotR\tsnapshots\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\x12\x14\n" +
-	"\x05swept\x18\x03 \x01(\x04R\x05swept\x1a\xfc\x02\n" +
+	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12\x1a\n" +
+	"\bredacted\x18\x04 \x01(\x04R\bredacted\x1a\xfc\x02\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x1b\n" +
@@ -2216,7 +2346,17 @@ const file_store_proto_rawDesc = "" +
 	"\bsegments\x18\v \x03(\rR\bsegments\x12\x18\n" +
 	"\aoffsets\x18\f \x03(\rR\aoffsets\x12&\n" +
 	"\x0fshard_log_bytes\x18\r \x01(\x04R\rshardLogBytesB\b\n" +
-	"\x06_model\"\xa4\b\n" +
+	"\x06_model\"\xae\x02\n" +
+	"\tRedaction\x120\n" +
+	"\berasures\x18\x01 \x03(\v2\x14.grouplog.v1.ErasureR\berasures\x124\n" +
+	"\x06tables\x18\x02 \x03(\v2\x1c.grouplog.v1.Redaction.TableR\x06tables\x1a\xb8\x01\n" +
+	"\x05Table\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12F\n" +
+	"\bversions\x18\x03 \x03(\v2*.grouplog.v1.Redaction.Table.VersionsEntryR\bversions\x1a;\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\b\n" +
 	"\aHistory\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x125\n" +
@@ -2366,10 +2506,11 @@ const file_store_proto_rawDesc = "" +
 	"\x04etag\x18\x05 \x01(\x04R\x04etag\x12+\n" +
 	"\x06erased\x18\x06 \x01(\v2\x13.grouplog.v1.ErasedR\x06erased\x12\x1a\n" +
 	"\bpriority\x18\a \x01(\rR\bpriority\x12&\n" +
-	"\x0frefused_as_bulk\x18\x14 \x01(\bR\rrefusedAsBulk\"<\n" +
+	"\x0frefused_as_bulk\x18\x14 \x01(\bR\rrefusedAsBulk\"X\n" +
 	"\x06Erased\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06models\x18\x02 \x01(\rR\x06models\"\x87\x01\n" +
+	"\x06models\x18\x02 \x01(\rR\x06models\x12\x1a\n" +
+	"\bredacted\x18\x03 \x01(\x04R\bredacted\"\x87\x01\n" +
 	"\n" +
 	"TableETags\x12\x14\n" +
 	"\x05etags\x18\x01 \x03(\x04R\x05etags\x12\x1c\n" +
@@ -2393,73 +2534,80 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),           // 0: grouplog.v1.TableInfo
 	(*ModelReview)(nil),         // 1: grouplog.v1.ModelReview
 	(*Encoding)(nil),            // 2: grouplog.v1.Encoding
 	(*GroupInfo)(nil),           // 3: grouplog.v1.GroupInfo
 	(*LocalState)(nil),          // 4: grouplog.v1.LocalState
-	(*History)(nil),             // 5: grouplog.v1.History
-	(*Revisions)(nil),           // 6: grouplog.v1.Revisions
-	(*Settlement)(nil),          // 7: grouplog.v1.Settlement
-	(*Watermark)(nil),           // 8: grouplog.v1.Watermark
-	(*EpochStart)(nil),          // 9: grouplog.v1.EpochStart
-	(*Progress)(nil),            // 10: grouplog.v1.Progress
-	(*StoredReceipt)(nil),       // 11: grouplog.v1.StoredReceipt
-	(*Submission)(nil),          // 12: grouplog.v1.Submission
-	(*UploadCall)(nil),          // 13: grouplog.v1.UploadCall
-	(*UploadReply)(nil),         // 14: grouplog.v1.UploadReply
-	(*RegroupTotals)(nil),       // 15: grouplog.v1.RegroupTotals
-	(*TrimCall)(nil),            // 16: grouplog.v1.TrimCall
-	(*TrimReply)(nil),           // 17: grouplog.v1.TrimReply
-	(*TablesCall)(nil),          // 18: grouplog.v1.TablesCall
-	(*TablesHeader)(nil),        // 19: grouplog.v1.TablesHeader
-	(*Erased)(nil),              // 20: grouplog.v1.Erased
-	(*TableETags)(nil),          // 21: grouplog.v1.TableETags
-	(*CallReply)(nil),           // 22: grouplog.v1.CallReply
-	(*LocalState_Snapshot)(nil), // 23: grouplog.v1.LocalState.Snapshot
-	(*History_Table)(nil),       // 24: grouplog.v1.History.Table
-	(*History_Record)(nil),      // 25: grouplog.v1.History.Record
-	(*History_Change)(nil),      // 26: grouplog.v1.History.Change
-	nil,                         // 27: grouplog.v1.History.Record.AppendedAtEntry
-	(*Range)(nil),               // 28: grouplog.v1.Range
-	(*Receipt)(nil),             // 29: grouplog.v1.Receipt
-	(*Added)(nil),               // 30: grouplog.v1.Added
-	(*Upload)(nil),              // 31: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 32: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 33: grouplog.v1.TableEnd
-	(*Error)(nil),               // 34: grouplog.v1.Error
+	(*Redaction)(nil),           // 5: grouplog.v1.Redaction
+	(*History)(nil),             // 6: grouplog.v1.History
+	(*Revisions)(nil),           // 7: grouplog.v1.Revisions
+	(*Settlement)(nil),          // 8: grouplog.v1.Settlement
+	(*Watermark)(nil),           // 9: grouplog.v1.Watermark
+	(*EpochStart)(nil),          // 10: grouplog.v1.EpochStart
+	(*Progress)(nil),            // 11: grouplog.v1.Progress
+	(*StoredReceipt)(nil),       // 12: grouplog.v1.StoredReceipt
+	(*Submission)(nil),          // 13: grouplog.v1.Submission
+	(*UploadCall)(nil),          // 14: grouplog.v1.UploadCall
+	(*UploadReply)(nil),         // 15: grouplog.v1.UploadReply
+	(*RegroupTotals)(nil),       // 16: grouplog.v1.RegroupTotals
+	(*TrimCall)(nil),            // 17: grouplog.v1.TrimCall
+	(*TrimReply)(nil),           // 18: grouplog.v1.TrimReply
+	(*TablesCall)(nil),          // 19: grouplog.v1.TablesCall
+	(*TablesHeader)(nil),        // 20: grouplog.v1.TablesHeader
+	(*Erased)(nil),              // 21: grouplog.v1.Erased
+	(*TableETags)(nil),          // 22: grouplog.v1.TableETags
+	(*CallReply)(nil),           // 23: grouplog.v1.CallReply
+	(*LocalState_Snapshot)(nil), // 24: grouplog.v1.LocalState.Snapshot
+	(*Redaction_Table)(nil),     // 25: grouplog.v1.Redaction.Table
+	nil,                         // 26: grouplog.v1.Redaction.Table.VersionsEntry
+	(*History_Table)(nil),       // 27: grouplog.v1.History.Table
+	(*History_Record)(nil),      // 28: grouplog.v1.History.Record
+	(*History_Change)(nil),      // 29: grouplog.v1.History.Change
+	nil,                         // 30: grouplog.v1.History.Record.AppendedAtEntry
+	(*Range)(nil),               // 31: grouplog.v1.Range
+	(*Erasure)(nil),             // 32: grouplog.v1.Erasure
+	(*Receipt)(nil),             // 33: grouplog.v1.Receipt
+	(*Added)(nil),               // 34: grouplog.v1.Added
+	(*Upload)(nil),              // 35: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 36: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 37: grouplog.v1.TableEnd
+	(*Error)(nil),               // 38: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	28, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
-	23, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
-	26, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	29, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
-	10, // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
-	9,  // 5: grouplog.v1.Watermark.epochs:type_name -> grouplog.v1.EpochStart
-	30, // 6: grouplog.v1.Watermark.added:type_name -> grouplog.v1.Added
-	29, // 7: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	29, // 8: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
-	11, // 9: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	31, // 10: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
-	12, // 11: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	29, // 12: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	32, // 13: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
-	2,  // 14: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	32, // 15: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	33, // 16: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	20, // 17: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
-	20, // 18: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
-	34, // 19: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	27, // 20: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	24, // 21: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	25, // 22: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	31, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	24, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
+	32, // 2: grouplog.v1.Redaction.erasures:type_name -> grouplog.v1.Erasure
+	25, // 3: grouplog.v1.Redaction.tables:type_name -> grouplog.v1.Redaction.Table
+	29, // 4: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
+	33, // 5: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	11, // 6: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
+	10, // 7: grouplog.v1.Watermark.epochs:type_name -> grouplog.v1.EpochStart
+	34, // 8: grouplog.v1.Watermark.added:type_name -> grouplog.v1.Added
+	33, // 9: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	33, // 10: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	12, // 11: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
+	35, // 12: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	13, // 13: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
+	33, // 14: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	36, // 15: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	2,  // 16: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
+	36, // 17: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	37, // 18: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	21, // 19: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	21, // 20: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	38, // 21: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	26, // 22: grouplog.v1.Redaction.Table.versions:type_name -> grouplog.v1.Redaction.Table.VersionsEntry
+	30, // 23: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	27, // 24: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	28, // 25: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2468,15 +2616,15 @@ func file_store_proto_init() {
 		return
 	}
 	file_sync_proto_init()
-	file_store_proto_msgTypes[23].OneofWrappers = []any{}
-	file_store_proto_msgTypes[25].OneofWrappers = []any{}
+	file_store_proto_msgTypes[24].OneofWrappers = []any{}
+	file_store_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

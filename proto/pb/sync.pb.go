@@ -1190,6 +1190,7 @@ type Upload struct {
 	LeftOutBefore bool                 `protobuf:"varint,41,opt,name=left_out_before,json=leftOutBefore,proto3" json:"left_out_before,omitempty"`                                                              // of a call that is handed in: the office's list has had no room for it, and has counted it
 	ReviewAfter   []uint64             `protobuf:"fixed64,42,rep,packed,name=review_after,json=reviewAfter,proto3" json:"review_after,omitempty"`                                                              // likewise: the ids of earlier calls to its records, which the office may get only later
 	MadeSince     map[uint32]uint64    `protobuf:"bytes,43,rep,name=made_since,json=madeSince,proto3" json:"made_since,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by an edit's index: an epoch that had begun when that edit and the later ones were made
+	ErasedThrough uint64               `protobuf:"varint,50,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`                                                                // none of its edits was made before the device had carried out the erasures up to this number
 	ValuesFrom    uint32               `protobuf:"varint,24,opt,name=values_from,json=valuesFrom,proto3" json:"values_from,omitempty"`                                                                         // in a retry: the first edit whose conflicts are to have their values. See Receipt.values_end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1358,6 +1359,13 @@ func (x *Upload) GetMadeSince() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Upload) GetErasedThrough() uint64 {
+	if x != nil {
+		return x.ErasedThrough
+	}
+	return 0
+}
+
 func (x *Upload) GetValuesFrom() uint32 {
 	if x != nil {
 		return x.ValuesFrom
@@ -1520,7 +1528,7 @@ type Conflict struct {
 	Record        string                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	Device        string                 `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"` // whose edit met the conflict
 	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Code          string                 `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"` // overwrote, kept_server, deleted, moved, changed or removed
+	Code          string                 `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"` // overwrote, kept_server, deleted, moved, changed, removed or erased
 	Lost          []*Field               `protobuf:"bytes,7,rep,name=lost,proto3" json:"lost,omitempty"`
 	MovedTo       string                 `protobuf:"bytes,8,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	Op            Edit_Op                `protobuf:"varint,9,opt,name=op,proto3,enum=grouplog.v1.Edit_Op" json:"op,omitempty"`
@@ -2593,6 +2601,7 @@ type SyncRequest struct {
 	Locate        []*RecordRef           `protobuf:"bytes,17,rep,name=locate,proto3" json:"locate,omitempty"`                                  // the records that the reply's Whereabouts is to tell of
 	Capability    uint32                 `protobuf:"varint,18,opt,name=capability,proto3" json:"capability,omitempty"`                         // what the client understands, as a number of docs/protocol.md. Releases up to 0.4.0 send none
 	OnTrails      *TableRequest          `protobuf:"bytes,22,opt,name=on_trails,json=onTrails,proto3" json:"on_trails,omitempty"`              // with locate: only writers and guards, which Whereabouts is to tell of
+	Erasures      *ErasuresWanted        `protobuf:"bytes,50,opt,name=erasures,proto3" json:"erasures,omitempty"`                              // unset until the device has heard of one
 	ScopeRules    *uint32                `protobuf:"varint,30,opt,name=scope_rules,json=scopeRules,proto3,oneof" json:"scope_rules,omitempty"` // asks for Hello.scope_rules: the low half of the hash of those last seen, or 0 for none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2719,11 +2728,251 @@ func (x *SyncRequest) GetOnTrails() *TableRequest {
 	return nil
 }
 
+func (x *SyncRequest) GetErasures() *ErasuresWanted {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
 func (x *SyncRequest) GetScopeRules() uint32 {
 	if x != nil && x.ScopeRules != nil {
 		return *x.ScopeRules
 	}
 	return 0
+}
+
+// Erasure is an operator's order to forget a record, or some of its fields.
+type Erasure struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // rises in the order in which erasures take effect; 0 until this one has
+	Type   string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Id     string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Fields []string               `protobuf:"bytes,4,rep,name=fields,proto3" json:"fields,omitempty"` // none: the whole record
+	// By each region that has held the record, the position from which it is without the values.
+	Positions map[string]uint64 `protobuf:"bytes,5,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Epoch     uint64            `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`         // of those positions
+	Published bool              `protobuf:"varint,7,opt,name=published,proto3" json:"published,omitempty"` // PostgreSQL owns the type, so the id names one row in every region, and requests may hold its values
+	// These stay on the servers.
+	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`     // tells it from other orders for the same record
+	Region        string `protobuf:"bytes,9,opt,name=region,proto3" json:"region,omitempty"` // as the operator named it
+	OrderedMs     int64  `protobuf:"varint,10,opt,name=ordered_ms,json=orderedMs,proto3" json:"ordered_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_sync_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Erasure) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Erasure) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Erasure) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Erasure) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Erasure) GetPositions() map[string]uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Erasure) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Erasure) GetPublished() bool {
+	if x != nil {
+		return x.Published
+	}
+	return false
+}
+
+func (x *Erasure) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Erasure) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Erasure) GetOrderedMs() int64 {
+	if x != nil {
+		return x.OrderedMs
+	}
+	return 0
+}
+
+// ErasuresWanted asks for the erasures that a device has yet to carry out.
+type ErasuresWanted struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	After         uint64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`  // a number, for the request's own tables
+	Tables        []*ErasuresWanted_Table `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"` // others in which the device keeps edits, and those in which it is further behind
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasuresWanted) Reset() {
+	*x = ErasuresWanted{}
+	mi := &file_sync_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasuresWanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasuresWanted) ProtoMessage() {}
+
+func (x *ErasuresWanted) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasuresWanted.ProtoReflect.Descriptor instead.
+func (*ErasuresWanted) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ErasuresWanted) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ErasuresWanted) GetTables() []*ErasuresWanted_Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// Erasures answers ErasuresWanted.
+type Erasures struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`            // the highest number so far
+	Erasures      []*Erasure             `protobuf:"bytes,2,rep,name=erasures,proto3" json:"erasures,omitempty"`           // with the positions of only those regions that the token covers
+	Uncovered     []uint32               `protobuf:"varint,3,rep,packed,name=uncovered,proto3" json:"uncovered,omitempty"` // those of ErasuresWanted.tables that it does not, by index
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasures) Reset() {
+	*x = Erasures{}
+	mi := &file_sync_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasures) ProtoMessage() {}
+
+func (x *Erasures) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
+func (*Erasures) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Erasures) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Erasures) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+func (x *Erasures) GetUncovered() []uint32 {
+	if x != nil {
+		return x.Uncovered
+	}
+	return nil
 }
 
 // RecordRef names a record.
@@ -2738,7 +2987,7 @@ type RecordRef struct {
 
 func (x *RecordRef) Reset() {
 	*x = RecordRef{}
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2999,7 @@ func (x *RecordRef) String() string {
 func (*RecordRef) ProtoMessage() {}
 
 func (x *RecordRef) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +3012,7 @@ func (x *RecordRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRef.ProtoReflect.Descriptor instead.
 func (*RecordRef) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{26}
+	return file_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecordRef) GetRegion() string {
@@ -2801,7 +3050,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3062,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3075,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{27}
+	return file_sync_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Whereabouts) GetStays() []bool {
@@ -2878,6 +3127,7 @@ type Hello struct {
 	RequestedTypes []string               `protobuf:"bytes,10,rep,name=requested_types,json=requestedTypes,proto3" json:"requested_types,omitempty"` // with addresses: the types that PostgreSQL owns, whose edits the device is to send as requests
 	ScopeRules     []byte                 `protobuf:"bytes,11,opt,name=scope_rules,json=scopeRules,proto3,oneof" json:"scope_rules,omitempty"`       // if the device's differ: what the identity provider's tokens may read, as JSON. Empty without a provider
 	Standbys       []string               `protobuf:"bytes,12,rep,name=standbys,proto3" json:"standbys,omitempty"`                                   // in a live reply: the nodes to try first if this one goes silent. They are unlikely to fail with it
+	Erasures       *Erasures              `protobuf:"bytes,50,opt,name=erasures,proto3" json:"erasures,omitempty"`                                   // unset if the cluster has had none since those that the request names
 	MinAppVersion  string                 `protobuf:"bytes,15,opt,name=min_app_version,json=minAppVersion,proto3" json:"min_app_version,omitempty"`  // if the operator has set one: an older app is to be told to upgrade once it has synced
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2885,7 +3135,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[28]
+	mi := &file_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3147,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[28]
+	mi := &file_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3160,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{28}
+	return file_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -2990,6 +3240,13 @@ func (x *Hello) GetStandbys() []string {
 	return nil
 }
 
+func (x *Hello) GetErasures() *Erasures {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
 func (x *Hello) GetMinAppVersion() string {
 	if x != nil {
 		return x.MinAppVersion
@@ -3007,7 +3264,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3276,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3289,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{29}
+	return file_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Heartbeat) GetNextMs() uint32 {
@@ -3052,7 +3309,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3321,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3334,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{30}
+	return file_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Referral) GetAddresses() []string {
@@ -3112,7 +3369,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3381,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3394,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{31}
+	return file_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -3251,7 +3508,7 @@ type Successor struct {
 
 func (x *Successor) Reset() {
 	*x = Successor{}
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3520,7 @@ func (x *Successor) String() string {
 func (*Successor) ProtoMessage() {}
 
 func (x *Successor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3533,7 @@ func (x *Successor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successor.ProtoReflect.Descriptor instead.
 func (*Successor) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{32}
+	return file_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Successor) GetIdSum() uint32 {
@@ -3319,7 +3576,7 @@ type RepeatMarks struct {
 
 func (x *RepeatMarks) Reset() {
 	*x = RepeatMarks{}
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3588,7 @@ func (x *RepeatMarks) String() string {
 func (*RepeatMarks) ProtoMessage() {}
 
 func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3601,7 @@ func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatMarks.ProtoReflect.Descriptor instead.
 func (*RepeatMarks) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{33}
+	return file_sync_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RepeatMarks) GetId() string {
@@ -3382,7 +3639,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3651,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3664,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{34}
+	return file_sync_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -3465,7 +3722,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3734,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3747,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{35}
+	return file_sync_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -3582,7 +3839,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3851,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3864,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{36}
+	return file_sync_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -3645,7 +3902,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[37]
+	mi := &file_sync_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3914,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[37]
+	mi := &file_sync_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3927,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{37}
+	return file_sync_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -3711,7 +3968,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[38]
+	mi := &file_sync_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3980,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[38]
+	mi := &file_sync_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +4023,7 @@ type Upload_Dependencies struct {
 
 func (x *Upload_Dependencies) Reset() {
 	*x = Upload_Dependencies{}
-	mi := &file_sync_proto_msgTypes[39]
+	mi := &file_sync_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +4035,7 @@ func (x *Upload_Dependencies) String() string {
 func (*Upload_Dependencies) ProtoMessage() {}
 
 func (x *Upload_Dependencies) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[39]
+	mi := &file_sync_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,6 +4072,66 @@ func (x *Upload_Dependencies) GetIndexes() []uint32 {
 	return nil
 }
 
+type ErasuresWanted_Table struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasuresWanted_Table) Reset() {
+	*x = ErasuresWanted_Table{}
+	mi := &file_sync_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasuresWanted_Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasuresWanted_Table) ProtoMessage() {}
+
+func (x *ErasuresWanted_Table) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasuresWanted_Table.ProtoReflect.Descriptor instead.
+func (*ErasuresWanted_Table) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{27, 0}
+}
+
+func (x *ErasuresWanted_Table) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *ErasuresWanted_Table) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *ErasuresWanted_Table) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type Whereabouts_Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -3825,7 +4142,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[42]
+	mi := &file_sync_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +4154,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[42]
+	mi := &file_sync_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +4167,7 @@ func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts_Left.ProtoReflect.Descriptor instead.
 func (*Whereabouts_Left) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{27, 0}
+	return file_sync_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Whereabouts_Left) GetRegion() string {
@@ -3877,7 +4194,7 @@ type Whereabouts_Mended struct {
 
 func (x *Whereabouts_Mended) Reset() {
 	*x = Whereabouts_Mended{}
-	mi := &file_sync_proto_msgTypes[43]
+	mi := &file_sync_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4206,7 @@ func (x *Whereabouts_Mended) String() string {
 func (*Whereabouts_Mended) ProtoMessage() {}
 
 func (x *Whereabouts_Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[43]
+	mi := &file_sync_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4219,7 @@ func (x *Whereabouts_Mended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts_Mended.ProtoReflect.Descriptor instead.
 func (*Whereabouts_Mended) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{27, 1}
+	return file_sync_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *Whereabouts_Mended) GetRecord() *RecordRef {
@@ -4027,7 +4344,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bEditList\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x05edits\x18\x02 \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12'\n" +
-	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xc9\a\n" +
+	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xf0\a\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05types\x18\x02 \x03(\tR\x05types\x12\x16\n" +
@@ -4052,7 +4369,8 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fleft_out_before\x18) \x01(\bR\rleftOutBefore\x12!\n" +
 	"\freview_after\x18* \x03(\x06R\vreviewAfter\x12A\n" +
 	"\n" +
-	"made_since\x18+ \x03(\v2\".grouplog.v1.Upload.MadeSinceEntryR\tmadeSince\x12\x1f\n" +
+	"made_since\x18+ \x03(\v2\".grouplog.v1.Upload.MadeSinceEntryR\tmadeSince\x12%\n" +
+	"\x0eerased_through\x182 \x01(\x04R\rerasedThrough\x12\x1f\n" +
 	"\vvalues_from\x18\x18 \x01(\rR\n" +
 	"valuesFrom\x1a;\n" +
 	"\vPredecessor\x12\x1a\n" +
@@ -4188,7 +4506,7 @@ const file_sync_proto_rawDesc = "" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xf6\x03\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xaf\x04\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x06tables\x18\x02 \x03(\v2\x19.grouplog.v1.TableRequestR\x06tables\x12\x16\n" +
@@ -4207,10 +4525,38 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"capability\x18\x12 \x01(\rR\n" +
 	"capability\x126\n" +
-	"\ton_trails\x18\x16 \x01(\v2\x19.grouplog.v1.TableRequestR\bonTrails\x12$\n" +
+	"\ton_trails\x18\x16 \x01(\v2\x19.grouplog.v1.TableRequestR\bonTrails\x127\n" +
+	"\berasures\x182 \x01(\v2\x1b.grouplog.v1.ErasuresWantedR\berasures\x12$\n" +
 	"\vscope_rules\x18\x1e \x01(\rH\x00R\n" +
 	"scopeRules\x88\x01\x01B\x0e\n" +
-	"\f_scope_rules\"G\n" +
+	"\f_scope_rules\"\xdd\x02\n" +
+	"\aErasure\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
+	"\x06fields\x18\x04 \x03(\tR\x06fields\x12A\n" +
+	"\tpositions\x18\x05 \x03(\v2#.grouplog.v1.Erasure.PositionsEntryR\tpositions\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tpublished\x18\a \x01(\bR\tpublished\x12\x12\n" +
+	"\x04name\x18\b \x01(\tR\x04name\x12\x16\n" +
+	"\x06region\x18\t \x01(\tR\x06region\x12\x1d\n" +
+	"\n" +
+	"ordered_ms\x18\n" +
+	" \x01(\x03R\torderedMs\x1a<\n" +
+	"\x0ePositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xac\x01\n" +
+	"\x0eErasuresWanted\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x129\n" +
+	"\x06tables\x18\x02 \x03(\v2!.grouplog.v1.ErasuresWanted.TableR\x06tables\x1aI\n" +
+	"\x05Table\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"t\n" +
+	"\bErasures\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x120\n" +
+	"\berasures\x18\x02 \x03(\v2\x14.grouplog.v1.ErasureR\berasures\x12\x1c\n" +
+	"\tuncovered\x18\x03 \x03(\rR\tuncovered\"G\n" +
 	"\tRecordRef\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -4230,7 +4576,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bmendings\x18\x02 \x03(\v2\x14.grouplog.v1.MendingR\bmendings\x1a9\n" +
 	"\vPlacesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -4246,7 +4592,8 @@ const file_sync_proto_rawDesc = "" +
 	" \x03(\tR\x0erequestedTypes\x12$\n" +
 	"\vscope_rules\x18\v \x01(\fH\x00R\n" +
 	"scopeRules\x88\x01\x01\x12\x1a\n" +
-	"\bstandbys\x18\f \x03(\tR\bstandbys\x12&\n" +
+	"\bstandbys\x18\f \x03(\tR\bstandbys\x121\n" +
+	"\berasures\x182 \x01(\v2\x15.grouplog.v1.ErasuresR\berasures\x12&\n" +
 	"\x0fmin_app_version\x18\x0f \x01(\tR\rminAppVersionB\x0e\n" +
 	"\f_scope_rules\"$\n" +
 	"\tHeartbeat\x12\x17\n" +
@@ -4327,57 +4674,62 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_sync_proto_goTypes = []any{
-	(Codec)(0),                  // 0: grouplog.v1.Codec
-	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
-	(Edit_Op)(0),                // 2: grouplog.v1.Edit.Op
-	(TableRequest_Change)(0),    // 3: grouplog.v1.TableRequest.Change
-	(*Range)(nil),               // 4: grouplog.v1.Range
-	(*Field)(nil),               // 5: grouplog.v1.Field
-	(*Edit)(nil),                // 6: grouplog.v1.Edit
-	(*Sending)(nil),             // 7: grouplog.v1.Sending
-	(*Mending)(nil),             // 8: grouplog.v1.Mending
-	(*Carried)(nil),             // 9: grouplog.v1.Carried
-	(*Alternative)(nil),         // 10: grouplog.v1.Alternative
-	(*Followed)(nil),            // 11: grouplog.v1.Followed
-	(*Import)(nil),              // 12: grouplog.v1.Import
-	(*Call)(nil),                // 13: grouplog.v1.Call
-	(*EditList)(nil),            // 14: grouplog.v1.EditList
-	(*Upload)(nil),              // 15: grouplog.v1.Upload
-	(*StagedContent)(nil),       // 16: grouplog.v1.StagedContent
-	(*Error)(nil),               // 17: grouplog.v1.Error
-	(*Conflict)(nil),            // 18: grouplog.v1.Conflict
-	(*Outcome)(nil),             // 19: grouplog.v1.Outcome
-	(*Receipt)(nil),             // 20: grouplog.v1.Receipt
-	(*Cursor)(nil),              // 21: grouplog.v1.Cursor
-	(*Staged)(nil),              // 22: grouplog.v1.Staged
-	(*TableRequest)(nil),        // 23: grouplog.v1.TableRequest
-	(*Summary)(nil),             // 24: grouplog.v1.Summary
-	(*SummaryWanted)(nil),       // 25: grouplog.v1.SummaryWanted
-	(*Reached)(nil),             // 26: grouplog.v1.Reached
-	(*Added)(nil),               // 27: grouplog.v1.Added
-	(*Model)(nil),               // 28: grouplog.v1.Model
-	(*SyncRequest)(nil),         // 29: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),           // 30: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),         // 31: grouplog.v1.Whereabouts
-	(*Hello)(nil),               // 32: grouplog.v1.Hello
-	(*Heartbeat)(nil),           // 33: grouplog.v1.Heartbeat
-	(*Referral)(nil),            // 34: grouplog.v1.Referral
-	(*TableStart)(nil),          // 35: grouplog.v1.TableStart
-	(*Successor)(nil),           // 36: grouplog.v1.Successor
-	(*RepeatMarks)(nil),         // 37: grouplog.v1.RepeatMarks
-	(*SnapshotRun)(nil),         // 38: grouplog.v1.SnapshotRun
-	(*Part)(nil),                // 39: grouplog.v1.Part
-	(*Commit)(nil),              // 40: grouplog.v1.Commit
-	(*TableEnd)(nil),            // 41: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil),  // 42: grouplog.v1.Upload.Predecessor
-	(*Upload_Dependencies)(nil), // 43: grouplog.v1.Upload.Dependencies
-	nil,                         // 44: grouplog.v1.Upload.MadeSinceEntry
-	nil,                         // 45: grouplog.v1.Receipt.FoundInEntry
-	(*Whereabouts_Left)(nil),    // 46: grouplog.v1.Whereabouts.Left
-	(*Whereabouts_Mended)(nil),  // 47: grouplog.v1.Whereabouts.Mended
-	nil,                         // 48: grouplog.v1.Whereabouts.PlacesEntry
+	(Codec)(0),                   // 0: grouplog.v1.Codec
+	(Field_Kind)(0),              // 1: grouplog.v1.Field.Kind
+	(Edit_Op)(0),                 // 2: grouplog.v1.Edit.Op
+	(TableRequest_Change)(0),     // 3: grouplog.v1.TableRequest.Change
+	(*Range)(nil),                // 4: grouplog.v1.Range
+	(*Field)(nil),                // 5: grouplog.v1.Field
+	(*Edit)(nil),                 // 6: grouplog.v1.Edit
+	(*Sending)(nil),              // 7: grouplog.v1.Sending
+	(*Mending)(nil),              // 8: grouplog.v1.Mending
+	(*Carried)(nil),              // 9: grouplog.v1.Carried
+	(*Alternative)(nil),          // 10: grouplog.v1.Alternative
+	(*Followed)(nil),             // 11: grouplog.v1.Followed
+	(*Import)(nil),               // 12: grouplog.v1.Import
+	(*Call)(nil),                 // 13: grouplog.v1.Call
+	(*EditList)(nil),             // 14: grouplog.v1.EditList
+	(*Upload)(nil),               // 15: grouplog.v1.Upload
+	(*StagedContent)(nil),        // 16: grouplog.v1.StagedContent
+	(*Error)(nil),                // 17: grouplog.v1.Error
+	(*Conflict)(nil),             // 18: grouplog.v1.Conflict
+	(*Outcome)(nil),              // 19: grouplog.v1.Outcome
+	(*Receipt)(nil),              // 20: grouplog.v1.Receipt
+	(*Cursor)(nil),               // 21: grouplog.v1.Cursor
+	(*Staged)(nil),               // 22: grouplog.v1.Staged
+	(*TableRequest)(nil),         // 23: grouplog.v1.TableRequest
+	(*Summary)(nil),              // 24: grouplog.v1.Summary
+	(*SummaryWanted)(nil),        // 25: grouplog.v1.SummaryWanted
+	(*Reached)(nil),              // 26: grouplog.v1.Reached
+	(*Added)(nil),                // 27: grouplog.v1.Added
+	(*Model)(nil),                // 28: grouplog.v1.Model
+	(*SyncRequest)(nil),          // 29: grouplog.v1.SyncRequest
+	(*Erasure)(nil),              // 30: grouplog.v1.Erasure
+	(*ErasuresWanted)(nil),       // 31: grouplog.v1.ErasuresWanted
+	(*Erasures)(nil),             // 32: grouplog.v1.Erasures
+	(*RecordRef)(nil),            // 33: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),          // 34: grouplog.v1.Whereabouts
+	(*Hello)(nil),                // 35: grouplog.v1.Hello
+	(*Heartbeat)(nil),            // 36: grouplog.v1.Heartbeat
+	(*Referral)(nil),             // 37: grouplog.v1.Referral
+	(*TableStart)(nil),           // 38: grouplog.v1.TableStart
+	(*Successor)(nil),            // 39: grouplog.v1.Successor
+	(*RepeatMarks)(nil),          // 40: grouplog.v1.RepeatMarks
+	(*SnapshotRun)(nil),          // 41: grouplog.v1.SnapshotRun
+	(*Part)(nil),                 // 42: grouplog.v1.Part
+	(*Commit)(nil),               // 43: grouplog.v1.Commit
+	(*TableEnd)(nil),             // 44: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),   // 45: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil),  // 46: grouplog.v1.Upload.Dependencies
+	nil,                          // 47: grouplog.v1.Upload.MadeSinceEntry
+	nil,                          // 48: grouplog.v1.Receipt.FoundInEntry
+	nil,                          // 49: grouplog.v1.Erasure.PositionsEntry
+	(*ErasuresWanted_Table)(nil), // 50: grouplog.v1.ErasuresWanted.Table
+	(*Whereabouts_Left)(nil),     // 51: grouplog.v1.Whereabouts.Left
+	(*Whereabouts_Mended)(nil),   // 52: grouplog.v1.Whereabouts.Mended
+	nil,                          // 53: grouplog.v1.Whereabouts.PlacesEntry
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -4392,10 +4744,10 @@ var file_sync_proto_depIdxs = []int32{
 	7,  // 9: grouplog.v1.Edit.sent:type_name -> grouplog.v1.Sending
 	6,  // 10: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	13, // 11: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	42, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	45, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	16, // 13: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	43, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
-	44, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
+	46, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	47, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
 	5,  // 16: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 17: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
 	17, // 18: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
@@ -4403,13 +4755,13 @@ var file_sync_proto_depIdxs = []int32{
 	19, // 20: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	17, // 21: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	20, // 22: grouplog.v1.Receipt.row:type_name -> grouplog.v1.Receipt
-	45, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
+	48, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
 	4,  // 24: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	38, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	41, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	4,  // 26: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	21, // 27: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	22, // 28: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	37, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
+	40, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
 	4,  // 30: grouplog.v1.TableRequest.first:type_name -> grouplog.v1.Range
 	24, // 31: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
 	3,  // 32: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
@@ -4418,29 +4770,34 @@ var file_sync_proto_depIdxs = []int32{
 	27, // 35: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
 	23, // 36: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
 	0,  // 37: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	30, // 38: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	33, // 38: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
 	23, // 39: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	46, // 40: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	47, // 41: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
-	48, // 42: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
-	28, // 43: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	26, // 44: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	37, // 45: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
-	39, // 46: grouplog.v1.TableStart.goals:type_name -> grouplog.v1.Part
-	36, // 47: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
-	4,  // 48: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	38, // 49: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	4,  // 50: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	17, // 51: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	25, // 52: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
-	26, // 53: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	30, // 54: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
-	8,  // 55: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	31, // 40: grouplog.v1.SyncRequest.erasures:type_name -> grouplog.v1.ErasuresWanted
+	49, // 41: grouplog.v1.Erasure.positions:type_name -> grouplog.v1.Erasure.PositionsEntry
+	50, // 42: grouplog.v1.ErasuresWanted.tables:type_name -> grouplog.v1.ErasuresWanted.Table
+	30, // 43: grouplog.v1.Erasures.erasures:type_name -> grouplog.v1.Erasure
+	51, // 44: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	52, // 45: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
+	53, // 46: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
+	32, // 47: grouplog.v1.Hello.erasures:type_name -> grouplog.v1.Erasures
+	28, // 48: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	26, // 49: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	40, // 50: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
+	42, // 51: grouplog.v1.TableStart.goals:type_name -> grouplog.v1.Part
+	39, // 52: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
+	4,  // 53: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	41, // 54: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 55: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	17, // 56: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	25, // 57: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
+	26, // 58: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	33, // 59: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
+	8,  // 60: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -4453,15 +4810,15 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[11].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[14].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[25].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[28].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[31].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
