@@ -2,24 +2,17 @@ package retention_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"fmt"
-	"io/fs"
-	"maps"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/filesearch"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/server/office"
@@ -99,7 +92,7 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	stopped(func() {
 		live, model := decoded(t, site.DataDir(0))
 		planted["the model"] = model
-		found := append(inFiles(t, site.DataDir(0), planted), present(live, planted)...)
+		found := append(filesearch.InFiles(t, site.DataDir(0), planted), filesearch.Present(live, planted)...)
 		for what := range planted {
 			if !slices.Contains(found, what) {
 				t.Fatalf("%s is not found even before it is deleted", what)
@@ -118,7 +111,7 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	must(t, site.Admin().Call(site.Ctx, http.MethodPut, retention.PolicyPath, retention.Policy{MaxAge: time.Second, ShardBytes: 1 << 30, EraseWithin: 20 * time.Second}, nil))
 
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
-		left := inFiles(t, site.Dir(), planted)
+		left := filesearch.InFiles(t, site.Dir(), planted)
 		if len(left) == 0 {
 			break
 		}
@@ -136,64 +129,14 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	for i := range site.Size() {
 		must(t, site.Stop(i))
 	}
-	if left := append(inFiles(t, site.Dir(), planted), inFiles(t, taken, planted)...); len(left) > 0 {
+	if left := append(filesearch.InFiles(t, site.Dir(), planted), filesearch.InFiles(t, taken, planted)...); len(left) > 0 {
 		t.Errorf("in a stopped node's files or a new backup: %q", left)
 	}
 	for i := range site.Size() {
-		if live, _ := decoded(t, site.DataDir(i)); len(present(live, planted)) > 0 || bytes.Count(live, []byte("Northgate")) != 100 {
-			t.Errorf("node %d holds %q, and %d of the 100 records that stay", i, present(live, planted), bytes.Count(live, []byte("Northgate")))
+		if live, _ := decoded(t, site.DataDir(i)); len(filesearch.Present(live, planted)) > 0 || bytes.Count(live, []byte("Northgate")) != 100 {
+			t.Errorf("node %d holds %q, and %d of the 100 records that stay", i, filesearch.Present(live, planted), bytes.Count(live, []byte("Northgate")))
 		}
 	}
-}
-
-func present(content []byte, planted map[string][]byte) (found []string) {
-	for _, what := range slices.Sorted(maps.Keys(planted)) {
-		if bytes.Contains(content, planted[what]) {
-			found = append(found, what)
-		}
-	}
-	return found
-}
-
-// inFiles searches every file under a folder. The database's tables are decompressed, with their deleted and overwritten rows.
-func inFiles(t *testing.T, dir string, planted map[string][]byte) (found []string) {
-	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		var content []byte
-		if err == nil && entry.Type().IsRegular() {
-			content, err = os.ReadFile(path)
-		}
-		if err == nil && filepath.Ext(path) == ".sst" {
-			content = append(content, tableRows(content)...)
-		}
-		found = append(found, present(content, planted)...)
-		if os.IsNotExist(err) {
-			return nil // a running node has deleted it
-		}
-		return err
-	}))
-	return found
-}
-
-// tableRows returns nothing for a table that is still being written.
-func tableRows(content []byte) (rows []byte) {
-	options := new(pebble.Options)
-	options.EnsureDefaults()
-	readable, _ := sstable.NewSimpleReadable(vfs.NewMemFile(content))
-	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
-	if err != nil {
-		return nil
-	}
-	defer table.Close()
-	iter, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		panic(err)
-	}
-	defer iter.Close()
-	for row := iter.First(); row != nil; row = iter.Next() {
-		value, _, _ := row.Value(nil)
-		rows = append(append(rows, row.K.UserKey...), value...)
-	}
-	return rows
 }
 
 // decoded returns the text of a stopped node's records and logs, and its newest model.
