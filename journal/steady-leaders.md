@@ -48,3 +48,19 @@ The floor is about 2 s: five messages and three fsyncs in a row.
 A starved node notices a slow disk only if writes take over 0.7 s.
 
 **Not built: timeouts from measured delays.** Pings come every 2 s, which is late for the start of a flood, and barriers ask only the nearest peers.
+
+## A return that needed snapshots
+
+In a later play of the build before these changes, on machines with eight cores, the storm wrote 5 MB of Raft log a second on each survivor. So the 512 MiB that were kept lasted 110 of the site's 150 s away.
+Its nodes then needed snapshots of many shards, and the two that were read had finished 3 and 4 by the run's end, 340 s later. 48 of their downloads were given up as stalled.
+
+| Cause | Now |
+|---|---|
+| The log was too short. A node had missed 0.8 GB of it, and its shards are many times that | Up to 4 GiB is kept, if memory and disk allow |
+| By reading, only a leader keeps its log for a member that is catching up. Leaders went home meanwhile, to nodes that had dropped theirs | A shard's leader stays until the members that have returned are current |
+| A source that no longer leads has 1 s for each chunk of 256 KiB. Paced between sites, a chunk takes up to 4 s, so each hand-over started a download again | Any byte counts as progress |
+
+None of the three has been played at full size.
+
+**Open: snapshots between sites crawl on an idle cluster,** at 2 to 3 MB/s for a node, over links of 1 Gbit/s. The pacer backs off whenever pings are 5 ms and a quarter late.
+A guess is that they wait for the one core that a quiet node keeps to, while it restores or compacts. Its rate is not exported, so measure that first.

@@ -25,6 +25,8 @@ const (
 	defaultProbation = 10 * time.Second
 	// leaderLag is the most entries that a node may lack and still be handed a shard.
 	leaderLag = 100
+	// catchUpTime is for how long after its return a member that lacks more keeps its shard's leader in place.
+	catchUpTime = 10 * time.Minute
 	// servedWeight is roughly what sending a stored byte costs, against deciding, replicating and storing one.
 	servedWeight = 1.0 / 8
 )
@@ -209,6 +211,14 @@ func (b *balancer) leaderMoves(view *placement.View, seen reports, leaders []pee
 	return placement.PlanLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return b.pressures[id] < short && able(shard, id) })
 }
 
+// awaitsMember reports whether a shard's leader is feeding a node that has returned. Only the leader keeps its log for that,
+// so another might have to send the whole shard.
+func (b *balancer) awaitsMember(shard replica.ShardStatus, now time.Time) bool {
+	return slices.ContainsFunc(shard.Members, func(m replica.Member) bool {
+		return m.Alive && m.Lag > leaderLag && now.Sub(b.returnedAt[m.Node]) < catchUpTime
+	})
+}
+
 func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, led []replica.ShardStatus) {
 	view := c.View()
 	leaders := make([]peer.NodeID, len(led))
@@ -223,7 +233,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 		}
 		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.
 		trusted := clock.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
-		return n.Leads() && seen.up(id) && !seen[id].late && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
+		return !b.awaitsMember(led[shard], clock.Now()) && n.Leads() && seen.up(id) && !seen[id].late && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
 			slices.ContainsFunc(led[shard].Members, func(m replica.Member) bool { return m.Node == id && m.Voter && m.Alive && m.Lag <= leaderLag })
 	})
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)

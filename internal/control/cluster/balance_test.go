@@ -35,3 +35,18 @@ func TestAShardThatIsOnlyReadCountsAsLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderStaysWhileANodeThatHasReturnedCatchesUpFromIt(t *testing.T) {
+	b, now := newBalancer(1, defaultProbation), time.Now()
+	b.returnedAt[2], b.returnedAt[3] = now.Add(-time.Minute), now.Add(-time.Hour)
+	for member, stays := range map[replica.Member]bool{
+		{Node: 2, Alive: true, Lag: 5000}: true,
+		{Node: 2, Alive: true, Lag: 5}:    false,
+		{Node: 2, Lag: 5000}:              false,
+		{Node: 3, Alive: true, Lag: 5000}: false, // it may never catch up
+	} {
+		if b.awaitsMember(replica.ShardStatus{Members: []replica.Member{member}}, now) != stays {
+			t.Errorf("with %+v, the leader stays: %v", member, !stays)
+		}
+	}
+}

@@ -135,6 +135,8 @@ type Config struct {
 	JustFounded bool
 	// RetainBytes is how much log is kept for replicas that are behind, or a quarter of it while none is away. The default is 512 MiB.
 	RetainBytes int64
+	// AwayBytes, if it is more, is kept in its place while a member is away, as far as the Disk has room to spare.
+	AwayBytes int64
 	// EntryLifetime is how long after it was written an applied entry may still be in one of the log's files, and is at least
 	// a second. A replica that is away for over a third of it may need a snapshot.
 	EntryLifetime time.Duration

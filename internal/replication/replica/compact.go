@@ -9,8 +9,8 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
-// overrunFactor times the retained bytes is as far as the log grows for a slow follower or state machine.
-const overrunFactor = 4
+// overrunFactor times the retained bytes is how much further the log grows for a slow follower or state machine.
+const overrunFactor = 3
 
 // absences says for how long every member of every shard here has been in reach.
 type absences struct{ checked, lastAbsence time.Time }
@@ -38,16 +38,31 @@ func (g *raftGroup) memberAway() bool {
 	return len(g.members.learners) > 0 || len(g.liveVoters()) < len(g.members.voters)
 }
 
+// awayBytes is how much of a log of this size is kept for a member that is away. A storm fills RetainBytes in two minutes, and the
+// member would then have to copy every shard whole.
+func (h *Host) awayBytes(size int64) int64 {
+	const shareOfRoom = 4
+	away := h.cfg.AwayBytes
+	if h.cfg.Disk != nil {
+		free, kept := h.cfg.Disk.Space()
+		away = min(away, (size+free-kept)/shareOfRoom)
+	}
+	return max(away, h.cfg.RetainBytes)
+}
+
 // startCompaction drops old segments once the log is larger than it needs to be by half of RetainBytes. Doing it seldom
 // matters, because the state machines must flush first.
 func (h *Host) startCompaction() {
 	size, most := h.wal.Size(), h.cfg.RetainBytes
-	retain := h.absences.retained(most, clock.Now(), h.anyAbsent)
+	retain, away := h.absences.retained(most, clock.Now(), h.anyAbsent), h.awayBytes(size)
+	if retain == most {
+		retain = away
+	}
 	if h.compacting || size < retain+most/2 {
 		return
 	}
 	cut, worthIt := h.spareKept(h.wal.Cut(retain))
-	overrun := size > overrunFactor*most
+	overrun := size > away+overrunFactor*most
 	if overrun || worthIt && !slices.ContainsFunc(h.ordered, func(g *raftGroup) bool { return g.followerNeeds(cut) }) {
 		h.flushAndCompact(cut, overrun)
 	}

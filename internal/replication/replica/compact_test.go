@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,6 +30,29 @@ func TestLessLogIsKeptOnlyWhileNobodyHasBeenAway(t *testing.T) {
 		if got := a.retained(400, now, func() bool { return step.absent }); got != step.want {
 			t.Errorf("%s: %d bytes are kept, not %d", step.why, got, step.want)
 		}
+	}
+}
+
+type spareDisk int64
+
+func (d spareDisk) Space() (free, kept int64) { return int64(d), 0 }
+func (spareDisk) Remeasure()                  {}
+
+func TestAMemberThatWasLongAwayCatchesUpFromTheLogIfTheDiskHadRoomForThat(t *testing.T) {
+	for free, snapshots := range map[spareDisk]uint64{1 << 30: 0, 3 << 20: 1} {
+		runVirtual(t, fmt.Sprint(free), func(t *testing.T) {
+			c := newCluster(t, 3, 3, 1, func(cfg *Config) {
+				shortLog(cfg)
+				cfg.AwayBytes, cfg.Disk = 16*cfg.RetainBytes, free
+			})
+			c.kill(3)
+			c.fill("missed", 100, 40<<10)
+			c.start(3)
+			c.expect(100, c.ids...)
+			if got := c.node(3).Status().Snapshots; got != snapshots {
+				t.Errorf("it has copied %d snapshots", got)
+			}
+		})
 	}
 }
 

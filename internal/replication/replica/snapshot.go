@@ -40,7 +40,7 @@ type download struct {
 	source  NodeID
 	ownSite bool // the source was chosen for being near, and need not lead
 	cancel  context.CancelCauseFunc
-	// waitingSince is when it began to wait for its next chunk, or nil while the source is not what it waits for.
+	// waitingSince is when it began to wait for its next bytes, or nil while the source is not what it waits for.
 	waitingSince atomic.Pointer[time.Time]
 }
 
@@ -48,7 +48,7 @@ type download struct {
 func (g *raftGroup) tickDownload() {
 	d, timeout := g.download, sourceTimeout
 	if d.source != g.leader.node() && (!d.ownSite || g.h.remote(d.source).eligibility == ineligible) {
-		timeout = formerSourceTimeout
+		timeout = formerSourceTimeout + g.ifStarved(starvedElection)
 	}
 	if since := d.waitingSince.Load(); since != nil && g.h.now.Sub(*since) > timeout {
 		d.cancel(errSourceStalled)
@@ -359,10 +359,21 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// watchedReader notes when each read begins. A paced source may need seconds for a chunk, and has not stalled.
+type watchedReader struct {
+	io.Reader
+	since *atomic.Pointer[time.Time]
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	r.since.Store(new(clock.Now()))
+	return r.Reader.Read(p)
+}
+
 func (r *chunkReader) next() error {
-	r.waitingSince.Store(new(clock.Now()))
+	from := watchedReader{r.from, r.waitingSince}
 	var header [chunkHeaderSize]byte
-	if _, err := io.ReadFull(r.from, header[:]); err != nil {
+	if _, err := io.ReadFull(from, header[:]); err != nil {
 		return err
 	}
 	size := int(binary.LittleEndian.Uint32(header[:]))
@@ -370,7 +381,7 @@ func (r *chunkReader) next() error {
 		return record.ErrMalformed
 	}
 	r.buf = slices.Grow(r.buf[:0], size)[:size]
-	if _, err := io.ReadFull(r.from, r.buf); err != nil {
+	if _, err := io.ReadFull(from, r.buf); err != nil {
 		return fmt.Errorf("the snapshot ends inside a chunk: %s", err.Error())
 	}
 	if wal.Checksum(r.buf) != binary.LittleEndian.Uint32(header[4:]) {

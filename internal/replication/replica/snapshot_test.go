@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"context"
+	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -87,5 +90,44 @@ func TestALeaderWhoseStoreIsAheadOfItsCommitSendsASnapshot(t *testing.T) {
 		c.kill(1, 2)
 		c.start(1, 3)
 		c.expect(101, 1, 3)
+	})
+}
+
+// pacedTransport brings snapshots at 64 KiB/s, as a busy link between sites does, and counts them.
+type pacedTransport struct {
+	Transport
+	begun *atomic.Int32
+}
+
+type pacedStream struct{ io.ReadCloser }
+
+func (p pacedTransport) Stream(ctx context.Context, to NodeID, method string, req []byte) (io.ReadCloser, error) {
+	stream, err := p.Transport.Stream(ctx, to, method, req)
+	p.begun.Add(1)
+	return pacedStream{stream}, err
+}
+
+func (p pacedStream) Read(b []byte) (int, error) {
+	time.Sleep(250 * time.Millisecond)
+	return p.ReadCloser.Read(b[:min(len(b), 16<<10)])
+}
+
+func TestAPacedSnapshotGoesOnThoughItsSourceHandsOver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var begun atomic.Int32
+		c := newCluster(t, 3, 3, 1, func(cfg *Config) {
+			shortLog(cfg)
+			cfg.Transport = pacedTransport{cfg.Transport, &begun}
+		})
+		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
+		c.kill(3)
+		c.fill(strings.Repeat("long", 2<<10), 100, 30<<10)
+		c.start(3)
+		c.eventually("it has asked for a snapshot", func() bool { return begun.Load() > 0 })
+		c.must(c.node(1).TransferLeader(c.ctx, 0, 2))
+		c.expect(100, c.ids...)
+		if begun.Load() != 1 {
+			t.Errorf("it began %d snapshots", begun.Load())
+		}
 	})
 }

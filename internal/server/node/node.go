@@ -313,12 +313,17 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	var awayBytes int64
+	if n.RaftRetainBytes == 0 {
+		awayBytes = min(n.Memory/2, 4<<30) // the index of so much log takes up to a fortieth of the memory
+	}
 	n.Host, err = replica.Open(replica.Config{
 		Dir: n.raftDir(), FS: services.store.WatchReads(n.FS), MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
 		Transport: n.Transport, Logger: n.Logger, Room: n.Cluster.RoomForCopy, Copied: origin.Copied, TieBreaker: n.Cluster.Self().TieBreaker,
 		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes, PreferredLeaders: n.Cluster.PreferredLeaders,
 		LowOnRoom:    func() bool { return n.Cluster.Disk().Low() },
 		Disk:         n.Cluster.EntrySpace(),
+		AwayBytes:    awayBytes,
 		Generation:   n.generation,
 		Replaced:     n.Cluster.Replaced,
 		StoreOverdue: services.store.DiskOverdue,
