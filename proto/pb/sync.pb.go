@@ -1881,7 +1881,6 @@ type Cursor struct {
 	// For a copy from another epoch, in place of the above: it is kept if a group has this range and digest.
 	ForeignRange  *Range `protobuf:"bytes,5,opt,name=foreign_range,json=foreignRange,proto3" json:"foreign_range,omitempty"`
 	ForeignDigest uint64 `protobuf:"fixed64,6,opt,name=foreign_digest,json=foreignDigest,proto3" json:"foreign_digest,omitempty"`
-	Digest        uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"` // only between nodes, in the request that follows a live reply: the group's, if the version is its newest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1954,13 +1953,6 @@ func (x *Cursor) GetForeignRange() *Range {
 func (x *Cursor) GetForeignDigest() uint64 {
 	if x != nil {
 		return x.ForeignDigest
-	}
-	return 0
-}
-
-func (x *Cursor) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
 	}
 	return 0
 }
@@ -4436,15 +4428,14 @@ const file_sync_proto_rawDesc = "" +
 	"\bfound_in\x18\x19 \x03(\v2!.grouplog.v1.Receipt.FoundInEntryR\afoundIn\x1a:\n" +
 	"\fFoundInEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12\x16\n" +
 	"\x06repair\x18\x04 \x01(\bR\x06repair\x127\n" +
 	"\rforeign_range\x18\x05 \x01(\v2\x12.grouplog.v1.RangeR\fforeignRange\x12%\n" +
-	"\x0eforeign_digest\x18\x06 \x01(\x06R\rforeignDigest\x12\x16\n" +
-	"\x06digest\x18\x0f \x01(\x06R\x06digest\"\xba\x02\n" +
+	"\x0eforeign_digest\x18\x06 \x01(\x06R\rforeignDigest\"\xba\x02\n" +
 	"\x06Staged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x124\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x18.grouplog.v1.SnapshotRunR\bsnapshot\x12\x1f\n" +

@@ -75,6 +75,10 @@ type unit struct {
 
 // New plans the reply from the shard's present state. The caller has passed a barrier.
 func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, options Options) (*Plan, error) {
+	return newPlan(ctx, shard, request, options, (*Plan).plan)
+}
+
+func newPlan(ctx context.Context, shard *store.Shard, request *pb.TableRequest, options Options, plan func(*Plan) error) (*Plan, error) {
 	for attempt := 1; ; attempt++ {
 		table, position, reached, err := shard.TableReached(request)
 		if err != nil {
@@ -86,7 +90,7 @@ func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, opti
 		}
 		p := &Plan{shard: shard, table: table.ForOneReader(), position: position, reached: reached, repeats: repeats, request: request, options: options, ctx: ctx}
 		// A compaction or trim may have overtaken this view of the table.
-		if err := p.plan(); !errors.Is(err, store.ErrGone) || attempt == 5 {
+		if err := plan(p); !errors.Is(err, store.ErrGone) || attempt == 5 {
 			return p, err
 		}
 	}
@@ -231,7 +235,7 @@ func (p *Plan) readCursors() error {
 			continue
 		}
 		if g == nil || record.Version(c.Version) < g.Start || record.Version(c.Version) > g.Version {
-			return wire.Refuse(wire.CodeCursorAhead, "%s has never had group %d at version %d", p.table.Name, c.Group, c.Version)
+			return errNeverHad(p.table, c.Group, c.Version)
 		}
 		p.held[g.ID] = c
 		if g.Closed() {
@@ -268,6 +272,10 @@ func (p *Plan) formerRanges() []record.Range {
 		former = append(former, p.outsideHeld()...)
 	}
 	return append(former, p.derivableRanges()...)
+}
+
+func errNeverHad(t *store.Table, group, version uint64) error {
+	return wire.Refuse(wire.CodeCursorAhead, "%s has never had group %d at version %d", t.Name, group, version)
 }
 
 // outsideHeld returns where a group that the store has forgotten may lie: a device's groups do not overlap.
@@ -331,23 +339,8 @@ func (p *Plan) Empty() bool { return len(p.units) == 0 }
 
 // Next returns the request that the device would make once it has this reply.
 func (p *Plan) Next() *pb.TableRequest {
-	next := &pb.TableRequest{
-		Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models,
-		Writers: p.request.Writers, GuardWriter: p.request.GuardWriter, Guards: p.request.Guards, Repeats: p.request.Repeats,
-		SuccessorsAfter: p.request.SuccessorsAfter,
-	}
 	if len(p.awaited()) > 0 { // the device is about to ask again, and has no use for whole snapshots meanwhile
 		return p.request
-	}
-	if !p.Empty() { // or else the table is not sent
-		held := slices.Clone(p.request.Models)
-		for _, m := range p.newModels() {
-			held = append(held, m.Id)
-		}
-		next.Models = slices.DeleteFunc(held, func(id uint32) bool { return id < p.table.NewestModel() })
-		if n := len(p.successors); n > 0 {
-			next.SuccessorsAfter = p.successors[n-1].Position
-		}
 	}
 	reached := map[record.GroupID]record.Version{}
 	for _, c := range p.skipped {
@@ -365,12 +358,28 @@ func (p *Plan) Next() *pb.TableRequest {
 			}
 		}
 	}
+	next := p.nextWithoutCursors()
 	for group, version := range reached {
-		cursor := &pb.Cursor{Group: uint64(group), Version: uint64(version)}
-		if g := p.table.Group(group); g != nil && g.Version == version {
-			cursor.Digest = g.Digest
+		next.Cursors = append(next.Cursors, &pb.Cursor{Group: uint64(group), Version: uint64(version)})
+	}
+	return next
+}
+
+func (p *Plan) nextWithoutCursors() *pb.TableRequest {
+	next := &pb.TableRequest{
+		Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models,
+		Writers: p.request.Writers, GuardWriter: p.request.GuardWriter, Guards: p.request.Guards, Repeats: p.request.Repeats,
+		SuccessorsAfter: p.request.SuccessorsAfter,
+	}
+	if !p.Empty() { // or else the table is not sent
+		held := slices.Clone(p.request.Models)
+		for _, m := range p.newModels() {
+			held = append(held, m.Id)
 		}
-		next.Cursors = append(next.Cursors, cursor)
+		next.Models = slices.DeleteFunc(held, func(id uint32) bool { return id < p.table.NewestModel() })
+		if n := len(p.successors); n > 0 {
+			next.SuccessorsAfter = p.successors[n-1].Position
+		}
 	}
 	return next
 }

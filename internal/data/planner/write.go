@@ -57,14 +57,19 @@ func (p *Plan) digest() *uint32 {
 	return new(uint32(sum))
 }
 
+// tableStart has the fields that do not depend on which groups the device needs.
+func (p *Plan) tableStart() *pb.TableStart {
+	return &pb.TableStart{
+		Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), Reached: p.reached, Repeats: p.repeats,
+		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished, Successors: p.successors,
+	}
+}
+
 // Write sends the table, as this number in the device's request. After an error the reply is cut short, and must end.
 func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	snapshots, log := p.Size()
-	start := &pb.TableStart{
-		Table: number, Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), EstimatedBytes: snapshots + log,
-		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished, Digest: p.digest(), Reached: p.reached, Repeats: p.repeats,
-		Successors: p.successors,
-	}
+	start := p.tableStart()
+	start.Table, start.EstimatedBytes, start.Digest = number, snapshots+log, p.digest()
 	start.Goals, start.AllGoals = p.listGoals(snapshots + log)
 	if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 		return err
@@ -75,7 +80,14 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 		for _, part := range u.parts {
 			if part.awaits != nil {
 				whole = false
-			} else if err := p.writePart(w, part, u.commit != nil, &frame); err != nil {
+				continue
+			}
+			part.describe(&frame)
+			frame.Waits = u.commit != nil
+			if p.held[part.group.ID] == nil {
+				frame.Range = part.group.Range.Proto()
+			}
+			if err := p.writePart(w, part, &frame); err != nil {
 				return err
 			}
 		}
@@ -93,15 +105,15 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	return wire.WriteFrame(w, wire.TableEnd, end)
 }
 
-func (p *Plan) writePart(w *bufio.Writer, part *part, waits bool, frame *pb.Part) error {
-	g := part.group
+// describe sets a frame for a device that holds the group, and commits the part by itself.
+func (p *part) describe(frame *pb.Part) {
 	*frame = pb.Part{
-		Group: uint64(g.ID), Version: uint64(part.version), Digest: part.digest, Position: uint64(part.position), Snapshot: part.run,
-		LogFrom: uint64(part.logFrom), LogSize: part.log.size, Waits: waits, Resumes: part.resumes, KeepsPartial: part.keepsPartial,
+		Group: uint64(p.group.ID), Version: uint64(p.version), Digest: p.digest, Position: uint64(p.position), Snapshot: p.run,
+		LogFrom: uint64(p.logFrom), LogSize: p.log.size, Resumes: p.resumes, KeepsPartial: p.keepsPartial,
 	}
-	if p.held[g.ID] == nil {
-		frame.Range = g.Range.Proto()
-	}
+}
+
+func (p *Plan) writePart(w *bufio.Writer, part *part, frame *pb.Part) error {
 	if err := wire.WriteFrame(w, wire.Part, frame); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -21,40 +20,63 @@ type subscription struct {
 
 // An audience is the subscriptions that will be at one standpoint once their replies have sent what is queued.
 type audience struct {
-	table   record.Table
+	table   *followedTable
+	place   int32 // among the table's
+	due     bool  // it may lack a change
 	at      standpoint
 	members []*subscription
 }
 
-// audiences are those of one shard. None is empty.
+// A followedTable is one that has audiences.
+type followedTable struct {
+	record.Table
+	changed   bool // all its audiences may lack a change
+	audiences []*audience
+}
+
+// audiences are those of one shard. None is empty, but the lists may name some that have gone.
 type audiences struct {
-	byTable map[record.Table]map[standpoint]*audience
-	// These may lack a change: all audiences of some tables, and some others.
-	changed map[record.Table]bool
-	due     map[*audience]bool
+	byTable map[record.Table]*followedTable
+	// Most updates change only the versions that an audience holds, so it is found by the rest of its standpoint, and no map is touched.
+	// Twins are those whose key another has, until they stand where that one does.
+	byInterest map[standpoint]*audience
+	twins      []*audience
+
+	changed []*followedTable
+	due     []*audience
 }
 
 func newAudiences() audiences {
-	return audiences{map[record.Table]map[standpoint]*audience{}, map[record.Table]bool{}, map[*audience]bool{}}
+	return audiences{byTable: map[record.Table]*followedTable{}, byInterest: map[standpoint]*audience{}}
 }
 
 func (a *audience) add(s *subscription) {
 	s.audience, s.place, a.members = a, int32(len(a.members)), append(a.members, s)
 }
 
-func (all audiences) join(s *subscription, table record.Table, at standpoint) {
-	if all.byTable[table] == nil {
-		all.byTable[table] = map[standpoint]*audience{}
+func (a *audience) gone() bool { return len(a.members) == 0 }
+
+func (all *audiences) join(s *subscription, table record.Table, at standpoint) {
+	alike := all.byInterest[at.interest()]
+	if alike != nil && alike.at == at {
+		alike.add(s)
+		return
 	}
-	a := all.byTable[table][at]
-	if a == nil {
-		a = &audience{table: table, at: at}
-		all.byTable[table][at], all.due[a] = a, true // the table may have changed since the device's round
+	if alike != nil {
+		all.twins = append(all.twins, alike) // those who come next will stand where the newcomer does
 	}
+	t := all.byTable[table]
+	if t == nil {
+		t = &followedTable{Table: table}
+		all.byTable[table] = t
+	}
+	a := &audience{table: t, place: int32(len(t.audiences)), at: at}
+	t.audiences, all.byInterest[at.interest()] = append(t.audiences, a), a
 	a.add(s)
+	all.markAudience(a) // the table may have changed since the device's round
 }
 
-func (all audiences) leave(s *subscription) {
+func (all *audiences) leave(s *subscription) {
 	a := s.audience
 	if a == nil {
 		return
@@ -69,42 +91,61 @@ func (all audiences) leave(s *subscription) {
 	}
 }
 
-func (all audiences) remove(a *audience) {
-	a.members = nil
-	delete(all.due, a)
-	delete(all.byTable[a.table], a.at)
-	if len(all.byTable[a.table]) == 0 {
-		delete(all.byTable, a.table)
+func (all *audiences) remove(a *audience) {
+	all.unindex(a)
+	t, last := a.table, len(a.table.audiences)-1
+	moved := t.audiences[last]
+	t.audiences[a.place], moved.place = moved, a.place
+	t.audiences[last] = nil
+	t.audiences, a.members = t.audiences[:last], nil
+	if last == 0 {
+		delete(all.byTable, t.Table)
 	}
 }
 
-func (all audiences) markDue(table record.Table) {
-	if all.byTable[table] != nil {
-		all.changed[table] = true
+// unindex reports whether the audience was in byInterest, and so is no twin.
+func (all *audiences) unindex(a *audience) bool {
+	key := a.at.interest()
+	indexed := all.byInterest[key] == a
+	if indexed {
+		delete(all.byInterest, key)
+	}
+	return indexed
+}
+
+func (all *audiences) markAudience(a *audience) {
+	if !a.due {
+		a.due, all.due = true, append(all.due, a)
+	}
+}
+
+func (all *audiences) markDue(table record.Table) {
+	if t := all.byTable[table]; t != nil && !t.changed {
+		t.changed, all.changed = true, append(all.changed, t)
 	}
 }
 
 // takeDue returns those that may lack a change, but for the regions that are to wait.
-func (all audiences) takeDue(waits func(region string) bool) (due []*audience) {
-	for a := range all.due {
-		if !waits(a.table.Region) {
-			delete(all.due, a)
-			if !all.changed[a.table] {
-				due = append(due, a)
-			}
+func (all *audiences) takeDue(waits func(region string) bool) (due []*audience) {
+	all.due = slices.DeleteFunc(all.due, func(a *audience) bool {
+		a.due = !a.gone() && !a.table.changed && waits(a.table.Region)
+		if !a.due && !a.gone() && !a.table.changed {
+			due = append(due, a)
 		}
-	}
-	for table := range all.changed {
-		if !waits(table.Region) {
-			delete(all.changed, table)
-			due = slices.AppendSeq(due, maps.Values(all.byTable[table]))
+		return !a.due
+	})
+	all.changed = slices.DeleteFunc(all.changed, func(t *followedTable) bool {
+		t.changed = waits(t.Region)
+		if !t.changed {
+			due = append(due, t.audiences...)
 		}
-	}
+		return !t.changed
+	})
 	return due
 }
 
 // dismiss leaves an audience's members to catch up by themselves.
-func (all audiences) dismiss(a *audience) {
+func (all *audiences) dismiss(a *audience) {
 	for _, s := range a.members {
 		s.audience = nil
 		s.reply.fallBehind(lag{s, a.at})
@@ -112,9 +153,8 @@ func (all audiences) dismiss(a *audience) {
 	all.remove(a)
 }
 
-// advance queues an update for an audience, which then joins any other that stands where it has got to. It adds the replies that
-// have yet to be woken to unwoken.
-func (all audiences) advance(a *audience, u *update, unwoken []*liveReply) []*liveReply {
+// advance queues an update for an audience. It adds the replies that have yet to be woken to unwoken.
+func (all *audiences) advance(a *audience, u *update, unwoken []*liveReply) []*liveReply {
 	wide := len(a.members) >= wideAudience
 	for i := len(a.members) - 1; i >= 0 && len(u.payload) > 0; i-- {
 		if s := a.members[i]; s.reply.enqueue(delivery{u, s.number}, wide) {
@@ -124,17 +164,39 @@ func (all audiences) advance(a *audience, u *update, unwoken []*liveReply) []*li
 			s.reply.fallBehind(lag{s, a.at})
 		}
 	}
-	others := all.byTable[a.table]
-	switch ahead := others[u.next]; {
-	case len(a.members) == 0 || ahead == a:
-	case ahead == nil:
-		delete(others, a.at)
-		a.at, others[u.next] = u.next, a
-	default:
-		for _, s := range a.members {
-			ahead.add(s)
-		}
-		all.remove(a)
+	if u.next.interest() != a.at.interest() && all.unindex(a) {
+		all.twins = append(all.twins, a)
 	}
+	a.at = u.next
 	return unwoken
+}
+
+// mergeTwins joins the audiences that have come to one standpoint. No plan may be under way.
+func (all *audiences) mergeTwins() {
+	all.twins = slices.DeleteFunc(all.twins, func(twin *audience) bool {
+		if twin.gone() {
+			return true
+		}
+		key := twin.at.interest()
+		switch other := all.byInterest[key]; {
+		case other == nil:
+			all.byInterest[key] = twin
+		case other.at != twin.at:
+			return false
+		case len(other.members) < len(twin.members):
+			all.byInterest[key] = twin
+			all.merge(other, twin)
+		default:
+			all.merge(twin, other)
+		}
+		return true
+	})
+}
+
+// merge need not pass on a mark: if either audience lacks no change, neither does.
+func (all *audiences) merge(a, into *audience) {
+	for _, s := range a.members {
+		into.add(s)
+	}
+	all.remove(a)
 }

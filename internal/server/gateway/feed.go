@@ -96,10 +96,11 @@ func (f *feed) check() {
 	f.stop()
 	f.stop = nil
 	for _, table := range f.byTable {
-		for _, a := range table {
-			f.dismiss(a)
+		for len(table.audiences) > 0 {
+			f.dismiss(table.audiences[0])
 		}
 	}
+	f.audiences = newAudiences()
 }
 
 // listen marks the audiences whose tables change.

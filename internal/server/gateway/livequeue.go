@@ -11,7 +11,10 @@ import (
 )
 
 // deliveryBytes is what a queued update takes besides its payload.
-const deliveryBytes = 128
+const deliveryBytes = 192
+
+// freeQueue bytes of updates are part of what a live reply is charged, so most deliveries do not take the budgets' lock.
+const freeQueue = 2 << 10
 
 const (
 	// heartbeatGrid lets a node wake once for many heartbeats. It is small beside the lateness that a device allows.
@@ -34,7 +37,7 @@ type outgoing struct {
 	referral   *pb.Referral
 	deliveries []delivery
 	bytes      int
-	memory     *admission.Reservation // nil without deliveries
+	memory     *admission.Reservation // nil while they are free
 }
 
 func (o outgoing) release() {
@@ -48,11 +51,16 @@ func (l *liveReply) enqueue(d delivery, wide bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q, bytes := &l.queue, len(d.payload)+d.next.size()+deliveryBytes
-	if q.memory == nil {
-		q.memory = l.ticket.Reservation()
+	if q.bytes+bytes > freeQueue {
+		if q.memory == nil {
+			q.memory = l.ticket.Reservation()
+		}
+		if q.bytes+bytes > maxWrite || q.memory.Share(&d.payload[0], int64(bytes)) != nil {
+			return false
+		}
 	}
-	if q.bytes+bytes > maxWrite || q.memory.Share(&d.payload[0], int64(bytes)) != nil {
-		return false
+	if q.deliveries == nil {
+		q.deliveries = make([]delivery, 0, 4)
 	}
 	q.due, q.deliveries, q.bytes = true, append(q.deliveries, d), q.bytes+bytes
 	q.putsOff = q.putsOff || !wide

@@ -35,8 +35,9 @@ func appendHeld(to []byte, group, version uint64) []byte {
 
 func (h holding) all() iter.Seq2[uint64, uint64] {
 	return func(yield func(group, version uint64) bool) {
-		for rest := h; len(rest) > 0; rest = rest[heldBytes:] {
-			if !yield(binary.LittleEndian.Uint64([]byte(rest[:8])), binary.LittleEndian.Uint64([]byte(rest[8:heldBytes]))) {
+		for rest := h; len(rest) >= heldBytes; rest = rest[heldBytes:] {
+			pair := []byte(rest[:heldBytes])
+			if !yield(binary.LittleEndian.Uint64(pair), binary.LittleEndian.Uint64(pair[8:])) {
 				return
 			}
 		}
@@ -71,6 +72,12 @@ func (d dialect) at(request *pb.TableRequest) standpoint {
 
 func sortedCursors(request *pb.TableRequest) []*pb.Cursor {
 	return slices.SortedFunc(slices.Values(request.Cursors), func(a, b *pb.Cursor) int { return cmp.Compare(a.Group, b.Group) })
+}
+
+// interest leaves out what changes with every update.
+func (s standpoint) interest() standpoint {
+	s.held = ""
+	return s
 }
 
 func (s standpoint) size() int { return len(s.needs) + len(s.held) + len(s.rest) }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -24,8 +25,8 @@ func TestAnUpdateThatIsCutFromAUnionsIsWhatThePlannerWouldSend(t *testing.T) {
 	s, table, d := decidetest.New(t, 1, 32<<20), record.Table{Region: "r", Type: "order"}, dialect{model: true}
 	random := rand.New(rand.NewPCG(1, 2))
 	place := func() string { return fmt.Sprintf("p%02d", random.IntN(places)) }
-	plan := func(from standpoint, withDigests bool) *tableReply {
-		options := planner.Options{Encoding: d.encoding(), Build: func(_ context.Context, compact func() error) error { return compact() }}
+	options := planner.Options{Encoding: d.encoding(), Build: func(_ context.Context, compact func() error) error { return compact() }}
+	plan := func(from standpoint) *update {
 		p, err := planner.New(t.Context(), s.Replicas[0].Shard, from.request(), options)
 		s.Check(err)
 		var frames bytes.Buffer
@@ -33,15 +34,15 @@ func TestAnUpdateThatIsCutFromAUnionsIsWhatThePlannerWouldSend(t *testing.T) {
 			s.Check(p.Write(w, 0))
 			s.Check(w.Flush())
 		}
-		next := p.Next()
-		for _, c := range next.Cursors {
-			if !withDigests {
-				c.Digest = 0
-			}
-		}
-		replies, err := readReplies(d, []*pb.TableRequest{next}, frames.Bytes())
+		updates, err := readUpdates(d, []*pb.TableRequest{p.Next()}, frames.Bytes())
 		s.Check(err)
-		return replies[0]
+		return updates[0]
+	}
+	follow := func(u *union) *unionUpdate {
+		request := standpoint{rest: u.members[0].at.rest}.request()
+		gained, _, err := planner.Follow(t.Context(), s.Replicas[0].Shard, request, u.held(), largestUpdates, options)
+		s.Check(err)
+		return u.updateOf(gained)
 	}
 	devices := make([]*audience, 30)
 	for i := range devices {
@@ -49,7 +50,7 @@ func TestAnUpdateThatIsCutFromAUnionsIsWhatThePlannerWouldSend(t *testing.T) {
 		for range i % 4 {
 			request.Needs = append(request.Needs, record.PlacesUnder(place()).Proto())
 		}
-		devices[i] = &audience{at: plan(d.at(request), true).next}
+		devices[i] = &audience{at: plan(d.at(request)).next}
 	}
 	cuts, plans := 0, 0
 	for pass := range 300 {
@@ -72,12 +73,13 @@ func TestAnUpdateThatIsCutFromAUnionsIsWhatThePlannerWouldSend(t *testing.T) {
 			}
 		}
 		for _, u := range unite(due) {
-			shared := plan(u.standpoint(), pass%25 != 0) // a node of 0.6.0 names none
+			shared := follow(u)
 			plans++
 			for _, a := range u.members {
-				got, want := shared.cut(a.at), plan(a.at, true).whole(a.at)
-				if got != nil {
+				want := plan(a.at)
+				if got, ok := shared.cut(a.at); ok {
 					cuts++
+					got = cmp.Or(got, &update{next: a.at})
 					if got.next != want.next || !sameFrames(got.appendTo(nil, 3), want.appendTo(nil, 3)) {
 						t.Fatalf("pass %d, from %v:\ngot  %v %q\nwant %v %q", pass, a.at.request(), got.next.request(), got.payload, want.next.request(), want.payload)
 					}

@@ -44,8 +44,8 @@ func (u *update) appendTo(frames []byte, table uint32) []byte {
 }
 
 // planTables plans tables of one shard and dialect, as of a Raft index or later; 0 asks for a barrier.
-// A table that is refused has a nil reply. They keep what is set aside in memory.
-func (g *Gateway) planTables(ctx context.Context, shard replica.ShardID, applied uint64, from []standpoint, memory *admission.Reservation) ([]*tableReply, error) {
+// A table that is refused has a nil update. They keep what is set aside in memory.
+func (g *Gateway) planTables(ctx context.Context, shard replica.ShardID, applied uint64, from []standpoint, memory *admission.Reservation) ([]*update, error) {
 	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
 	defer cancel()
 	d := from[0].dialect
@@ -75,9 +75,28 @@ func (g *Gateway) planTables(ctx context.Context, shard replica.ShardID, applied
 	if err := cmp.Or(answer.Write(w), w.Flush()); err != nil {
 		return nil, err
 	}
-	replies, err := readReplies(d, answer.Next(), frames.Bytes())
-	for _, end := range answer.Refused() {
-		replies[end.Table] = nil
+	updates, err := readUpdates(d, answer.Next(), frames.Bytes())
+	if err != nil {
+		return nil, err
 	}
-	return replies, err
+	for i, u := range updates {
+		u.from = from[i]
+	}
+	for _, end := range answer.Refused() {
+		updates[end.Table] = nil
+	}
+	return updates, nil
+}
+
+// planUnions asks what the groups of some unions of one shard and dialect have gained. It returns the answers for the first few.
+func (g *Gateway) planUnions(ctx context.Context, shard replica.ShardID, applied uint64, unions []*union) ([]*pb.TableUpdate, error) {
+	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
+	defer cancel()
+	d := unions[0].members[0].at.dialect
+	call := &pb.UpdatesCall{Shard: uint32(shard), HeadsOnly: d.headsOnly, Encoding: d.encoding(), Applied: applied, Limit: largestUpdates}
+	for i, size := 0, 0; i < len(unions) && size < largestStandpoints; i++ {
+		call.Tables, size = append(call.Tables, unions[i].held()), size+unions[i].size()
+	}
+	updates, err := g.changes.Updates(ctx, call)
+	return updates.GetTables(), err
 }

@@ -17,11 +17,16 @@ const QuietPeriod = 5 * time.Second
 type Changes struct {
 	router *Router
 	// The call has only an index. The reply has another, and sets only_changes if its tables are all that changed between the two.
-	poll *Op[*pb.TablesCall, *pb.TablesCall]
+	poll    *Op[*pb.TablesCall, *pb.TablesCall]
+	updates *Op[*pb.UpdatesCall, *pb.Updates]
 }
 
-// NewChanges registers the poll. Call it before the transport starts.
-func NewChanges(r *Router) *Changes { return &Changes{r, OnLeader(r, "changed-tables", r.awaitChange)} }
+// NewChanges registers the calls. Call it before the transport starts.
+func NewChanges(r *Router) *Changes {
+	c := &Changes{r, OnLeader(r, "changed-tables", r.awaitChange), OnHolder(r, "updates", r.planUpdates)}
+	c.updates.shared = true
+	return c
+}
 
 // Await returns once a table has changed after a Raft index, or QuietPeriod has passed.
 func (c *Changes) Await(ctx context.Context, id replica.ShardID, after uint64) (store.Changed, error) {
