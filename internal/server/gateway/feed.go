@@ -17,6 +17,8 @@ const (
 	passPause = 25 * time.Millisecond
 	// The pause between polls bounds those of a shard that commits without rest. It grows as the node's cores fill.
 	leastPollPause, longestPollPause = 10 * time.Millisecond, 200 * time.Millisecond
+	// pollHold is added on a swamped node, where a call for each of a shard's changes costs more than planning them.
+	pollHold = 300 * time.Millisecond
 	// failurePause bounds the attempts on a shard that does not answer.
 	failurePause = 100 * time.Millisecond
 	// feedPatience is how many checks may find that a feed has not heard from its leader, or has not finished planning.
@@ -85,7 +87,7 @@ func (f *feed) locked(ctx context.Context, do func()) {
 func (f *feed) check() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.paces.forgetEmpty(clock.Now())
+	f.paces.forgetOld(clock.Now())
 	f.unheard++
 	if f.serving {
 		f.unserved++
@@ -111,7 +113,7 @@ func (f *feed) listen(ctx context.Context) {
 			after, pause = 0, failurePause // the shard may come back with another history
 			continue
 		}
-		after, pause = changed.Applied, f.byLoad(leastPollPause, longestPollPause)
+		after, pause = changed.Applied, f.pollPause()
 		f.locked(ctx, func() {
 			f.applied, f.unheard = changed.Applied, 0
 			for _, table := range changed.Tables {
@@ -127,6 +129,11 @@ func (f *feed) listen(ctx context.Context) {
 	}
 }
 
+func (f *feed) pollPause() time.Duration {
+	b := f.busyness()
+	return b.gap(leastPollPause, longestPollPause) + b.hold(pollHold)
+}
+
 // serve brings the marked audiences up to date.
 func (f *feed) serve(ctx context.Context, wake <-chan struct{}) {
 	var gathered <-chan time.Time
@@ -137,12 +144,12 @@ func (f *feed) serve(ctx context.Context, wake <-chan struct{}) {
 		case <-wake:
 		case <-gathered:
 		}
-		p := pass{feed: f, sent: map[string]int{}}
+		p := pass{feed: f, sent: map[string]volume{}}
 		p.run(ctx)
 		f.crowd.senders.wake(p.readers...) // only now, so that an upload to several tables reaches a device in one packet
 		gathered = nil
 		if p.gathering > 0 {
-			gathered = time.After(p.gathering)
+			gathered = time.After(max(p.gathering, f.pollPause())) // a busy node leaves most turns to the pass after the next poll
 		}
 		if len(p.readers) > 0 {
 			loops.Sleep(ctx, passPause)

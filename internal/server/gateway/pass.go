@@ -19,8 +19,8 @@ type pass struct {
 	*feed
 	index     uint64 // the feed's, when the pass began
 	readers   []*liveReply
-	sent      map[string]int // by region: the readers of its changes
-	gathering time.Duration  // until the first of the regions that it has left out has its turn
+	sent      map[string]volume // by region
+	gathering time.Duration     // until the first of the regions that it has left out has its turn
 	failed    bool
 }
 
@@ -53,8 +53,9 @@ func (p *pass) run(ctx context.Context) {
 			p.serving, p.unserved = false, 0
 		}
 		p.mergeTwins()
-		for region, readers := range p.sent {
-			p.paces.sent(region, clock.Now(), readers, p.byLoad(leastGap, longestGap))
+		now, busy := clock.Now(), p.busyness()
+		for region, volume := range p.sent {
+			p.paces.sent(region, now, volume, busy)
 		}
 	})
 }
@@ -150,7 +151,11 @@ func (p *pass) share(u *union, t *pb.TableUpdate, apart []*audience) []*audience
 			p.readers = p.advance(a, update, p.readers)
 		}
 	}
-	p.count(u.members[0].table.Region, len(p.readers)-before)
+	bytes := 0
+	for _, c := range t.Changed {
+		bytes += len(c.Part)
+	}
+	p.count(u.members[0], volume{len(p.readers) - before, bytes})
 	return apart
 }
 
@@ -187,20 +192,21 @@ func (p *pass) tryApart(ctx context.Context, audiences []*audience) bool {
 			switch before := len(p.readers); {
 			case a.gone():
 			case err != nil || updates[i] == nil:
-				p.count(a.table.Region, len(a.members))
+				p.count(a, volume{len(a.members), largestUpdates})
 				p.dismiss(a)
 			default:
 				p.readers = p.advance(a, updates[i], p.readers)
-				p.count(a.table.Region, len(p.readers)-before)
+				p.count(a, volume{len(p.readers) - before, len(updates[i].payload)})
 			}
 		}
 	})
 	return true
 }
 
-func (p *pass) count(region string, readers int) {
-	if readers > 0 {
-		p.sent[region] += readers
+func (p *pass) count(of *audience, v volume) {
+	if v.readers > 0 {
+		sum := p.sent[of.table.Region]
+		p.sent[of.table.Region] = volume{sum.readers + v.readers, sum.bytes + v.bytes}
 	}
 }
 
