@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -337,30 +338,34 @@ func overlapping(groups []*store.Group, r record.Range) []*store.Group {
 // Empty reports whether the device is up to date already.
 func (p *Plan) Empty() bool { return len(p.units) == 0 }
 
-// Next returns the request that the device would make once it has this reply.
+// Next returns the request that the device would make once it has this reply. Its cursors are in the order of their groups.
 func (p *Plan) Next() *pb.TableRequest {
 	if len(p.awaited()) > 0 { // the device is about to ask again, and has no use for whole snapshots meanwhile
 		return p.request
 	}
-	reached := map[record.GroupID]record.Version{}
-	for _, c := range p.skipped {
-		reached[record.GroupID(c.Group)] = record.Version(c.Version)
-	}
-	for _, g := range p.needed {
-		if c := p.held[g.ID]; c != nil {
-			reached[g.ID] = record.Version(c.Version)
-		}
-	}
-	for _, u := range p.units {
-		for _, part := range u.parts {
+	type groupAt struct{ group, version uint64 }
+	reached := make([]groupAt, 0, 32) // of a group's entries, the first counts
+	for _, u := range slices.Backward(p.units) {
+		for _, part := range slices.Backward(u.parts) {
 			if !p.isFormer(part.group) {
-				reached[part.group.ID] = part.version
+				reached = append(reached, groupAt{uint64(part.group.ID), uint64(part.version)})
 			}
 		}
 	}
-	next := p.nextWithoutCursors()
-	for group, version := range reached {
-		next.Cursors = append(next.Cursors, &pb.Cursor{Group: uint64(group), Version: uint64(version)})
+	for _, g := range p.needed {
+		if c := p.held[g.ID]; c != nil {
+			reached = append(reached, groupAt{c.Group, c.Version})
+		}
+	}
+	for _, c := range slices.Backward(p.skipped) {
+		reached = append(reached, groupAt{c.Group, c.Version})
+	}
+	slices.SortStableFunc(reached, func(a, b groupAt) int { return cmp.Compare(a.group, b.group) })
+	reached = slices.CompactFunc(reached, func(a, b groupAt) bool { return a.group == b.group })
+	next, cursors := p.nextWithoutCursors(), make([]pb.Cursor, len(reached))
+	next.Cursors = make([]*pb.Cursor, len(reached))
+	for i, at := range reached {
+		cursors[i].Group, cursors[i].Version, next.Cursors[i] = at.group, at.version, &cursors[i]
 	}
 	return next
 }

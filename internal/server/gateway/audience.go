@@ -25,6 +25,7 @@ type audience struct {
 	due     bool  // it may lack a change
 	at      standpoint
 	members []*subscription
+	first   [1]*subscription // their memory, while there is only one
 }
 
 // A followedTable is one that has audiences.
@@ -44,6 +45,8 @@ type audiences struct {
 
 	changed []*followedTable
 	due     []*audience
+
+	lastNeeds string // of the newest audience
 }
 
 func newAudiences() audiences {
@@ -52,6 +55,9 @@ func newAudiences() audiences {
 
 func (a *audience) add(s *subscription) {
 	s.audience, s.place, a.members = a, int32(len(a.members)), append(a.members, s)
+	if cap(a.members) > 1 {
+		a.first[0] = nil // or it would keep a reply that has left
+	}
 }
 
 func (a *audience) gone() bool { return len(a.members) == 0 }
@@ -70,10 +76,25 @@ func (all *audiences) join(s *subscription, table record.Table, at standpoint) {
 		t = &followedTable{Table: table}
 		all.byTable[table] = t
 	}
+	// Equal text is kept once: a device mostly needs the same of a region's tables, and a table's readers have the same models.
+	all.lastNeeds = sameAs(all.lastNeeds, at.needs)
+	at.needs = all.lastNeeds
+	if len(t.audiences) > 0 {
+		at.rest = sameAs(t.audiences[0].at.rest, at.rest)
+	}
 	a := &audience{table: t, place: int32(len(t.audiences)), at: at}
+	a.members = a.first[:0]
 	t.audiences, all.byInterest[at.interest()] = append(t.audiences, a), a
 	a.add(s)
 	all.markAudience(a) // the table may have changed since the device's round
+}
+
+// sameAs returns text, in the memory of other if that is equal.
+func sameAs(other, text string) string {
+	if text == other {
+		return other
+	}
+	return text
 }
 
 func (all *audiences) leave(s *subscription) {

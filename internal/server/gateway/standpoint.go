@@ -50,7 +50,7 @@ func (d dialect) at(request *pb.TableRequest) standpoint {
 		request = proto.CloneOf(request)
 		slices.Sort(request.Models)
 	}
-	var needs, held, rest []byte
+	needs, held, rest := make([]byte, 0, 256), make([]byte, 0, 16*heldBytes), make([]byte, 0, 64) // on the stack, if they fit
 	plain := !slices.ContainsFunc(request.Cursors, func(c *pb.Cursor) bool { return c.Settled || c.Repair || c.ForeignRange != nil })
 	if plain {
 		for _, c := range sortedCursors(request) {
@@ -71,7 +71,11 @@ func (d dialect) at(request *pb.TableRequest) standpoint {
 }
 
 func sortedCursors(request *pb.TableRequest) []*pb.Cursor {
-	return slices.SortedFunc(slices.Values(request.Cursors), func(a, b *pb.Cursor) int { return cmp.Compare(a.Group, b.Group) })
+	byGroup := func(a, b *pb.Cursor) int { return cmp.Compare(a.Group, b.Group) }
+	if slices.IsSortedFunc(request.Cursors, byGroup) {
+		return request.Cursors
+	}
+	return slices.SortedFunc(slices.Values(request.Cursors), byGroup)
 }
 
 // interest leaves out what changes with every update.
