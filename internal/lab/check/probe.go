@@ -31,8 +31,11 @@ var errIncomplete = errors.New("the reply left an upload or a table unanswered")
 // HandOvers counts the live replies that were referred to another node, and were answered there from where they had got to.
 const HandOvers = "live replies handed over"
 
-// referred ends a reply at the end of the round that has named another node.
-type referred struct{ address string }
+// referred ends a reply at the end of the round that has named another node, or at the refusal that follows the name.
+type referred struct {
+	address string
+	counted string // in the report, once that node has answered
+}
 
 func (r referred) Error() string { return "referred to " + r.address }
 
@@ -43,7 +46,7 @@ type probe struct {
 	random *rand.Rand
 	copies []*tableCopy
 
-	referredTo string // until a round from there is complete
+	referredTo referred // until a round from there is complete
 	epoch      uint64
 	writer     uint64
 	sequence   uint64
@@ -158,7 +161,7 @@ func (p *probe) sync(ctx context.Context, address string, request *pb.SyncReques
 	}
 	defer c.close()
 	var open *tableCopy
-	var elsewhere error
+	var elsewhere referred
 	for owed := len(p.copies); ; watchdog.Reset(timeout) {
 		f, err := c.next()
 		if err != nil {
@@ -182,8 +185,11 @@ func (p *probe) sync(ctx context.Context, address string, request *pb.SyncReques
 			if open != nil {
 				p.history.violate(Whole, "%s referred %s in the middle of %v", address, p.device, open.table)
 			}
-			elsewhere = referred{m.Addresses[0]}
+			elsewhere = referred{m.Addresses[0], HandOvers}
 		case *pb.Error:
+			if elsewhere.address != "" && m.Code == "overloaded" {
+				return referred{elsewhere.address, SentOn}
+			}
 			return errors.New(m.Code)
 		}
 		if open != nil {
@@ -207,15 +213,15 @@ func (p *probe) sync(ctx context.Context, address string, request *pb.SyncReques
 			return errIncomplete
 		}
 		p.completed()
-		if address == p.referredTo {
-			p.referredTo = ""
-			p.history.count(HandOvers, 1)
+		if address == p.referredTo.address {
+			p.history.count(p.referredTo.counted, 1)
+			p.referredTo = referred{}
 		}
 		if !request.Live {
 			_, _ = c.frames.Peek(1) // reading to the end keeps the connection
 			return nil
 		}
-		if elsewhere != nil {
+		if elsewhere.address != "" {
 			return elsewhere
 		}
 		timeout = liveSilence
@@ -297,14 +303,15 @@ func (p *probe) work(ctx context.Context) {
 }
 
 // watch follows its tables live until ctx ends. It reconnects only when the reply fails or refers it, so a lost wake-up leaves it behind.
-func (p *probe) watch(ctx context.Context) {
-	for p.referredTo != "" || sleep(ctx, retryPause) {
+// It begins at the first address, or anywhere if that is empty.
+func (p *probe) watch(ctx context.Context, first string) {
+	for ; p.referredTo.address != "" || sleep(ctx, retryPause); first = "" {
 		request := p.request()
 		request.Live = true
-		to, _ := errors.AsType[referred](p.sync(ctx, cmp.Or(p.referredTo, p.anyAddress(p.random)), request, nil)) // it always ends in an error
-		p.referredTo = ""
+		to, _ := errors.AsType[referred](p.sync(ctx, cmp.Or(p.referredTo.address, first, p.anyAddress(p.random)), request, nil)) // it always ends in an error
+		p.referredTo = referred{}
 		if slices.Contains(p.Addresses(), to.address) { // it may have been given only some of the nodes
-			p.referredTo = to.address
+			p.referredTo = to
 		}
 	}
 }

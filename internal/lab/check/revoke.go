@@ -39,7 +39,7 @@ type suspect struct {
 }
 
 func (s *suspect) work(ctx context.Context) {
-	s.workers.Go(func() error { s.watch(ctx); return nil })
+	s.workers.Go(func() error { s.watch(ctx, ""); return nil })
 	if sleep(ctx, s.after) {
 		_ = s.revoke(ctx) // finish tries again
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	Wide bool
 	// Crowd has every other device send admission hints, and adds crews whose requests are alike.
 	Crowd bool
+	// Throng adds so many watchers, which follow referrals and heed Workload.Gather.
+	Throng int
 	// Lookouts adds a reader for each node, which never writes.
 	Lookouts bool
 	// Restores has the load last through restores from backup. It replaces all other clients by apps on the library, and an office that moves records.
@@ -74,7 +76,8 @@ type Workload struct {
 	devices    map[string]identity
 	auditor    identity // may read and write every region
 	probes     []*probe
-	watchers   []*probe
+	watchers   []*probe // one for each region, and then the throng's
+	throng     throng
 	tablets    []*tablet // the history's mutex guards it while workers run
 	actors     []actor
 	leaver     *technician // with Restores
@@ -131,8 +134,13 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	for _, p := range w.probes {
 		w.workers.Go(func() error { p.work(working); return nil })
 	}
-	for _, p := range w.watchers {
-		w.watching.Go(func() { p.watch(watching) })
+	w.throng.replies, w.throng.disband = context.WithCancel(watching)
+	for i, p := range w.watchers {
+		if i < w.Regions {
+			w.watching.Go(func() { p.watch(watching, "") })
+		} else {
+			w.watching.Go(func() { w.throng.join(watching, p) })
+		}
 	}
 	for i, t := range w.tablets[:w.Tablets] {
 		w.workers.Go(func() error { return t.work(working, i%2 == 0) })
@@ -172,9 +180,9 @@ func (w *Workload) prepare(ctx context.Context, random *rand.Rand) (err error) {
 		}
 		w.probes = append(w.probes, w.newProbe(enrol("probe", regions...), child(random)))
 	}
-	for i, region := range w.allRegions {
-		who := enrol("watcher", region)
-		who.referable = i%2 == 0
+	for i := range w.Regions + w.Throng {
+		who := enrol("watcher", w.allRegions[i%w.Regions])
+		who.referable = i%2 == 0 || i >= w.Regions
 		w.watchers = append(w.watchers, w.newProbe(who, child(random)))
 	}
 	for i := range w.Tablets {

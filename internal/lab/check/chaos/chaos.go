@@ -124,6 +124,9 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
 	}
+	if r.hasThrong() {
+		load.Throng = throngSize
+	}
 	r.work, err = check.Start(ctx, load)
 	if err != nil {
 		return report, err

@@ -58,7 +58,7 @@ func Faults() (names []string) {
 }
 
 func faultsNamed(names []string) (named []fault, _ error) {
-	all := slices.Concat(faults, siteFaults, []fault{everySite, lowDisk, killWorkers, rollingRestart})
+	all := slices.Concat(faults, siteFaults, []fault{everySite, lowDisk, killWorkers, rollingRestart, throng})
 	for _, name := range names {
 		at := slices.IndexFunc(all, func(f fault) bool { return f.name == name })
 		if at < 0 {

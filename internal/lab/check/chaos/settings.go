@@ -28,6 +28,9 @@ func (r *run) environment(node int) []string {
 	if r.usesWorkers() && r.binary(node) == r.Server {
 		limits["OwnConnections"] = -1
 	}
+	if r.hasThrong() && r.binary(node) == r.Server {
+		limits["MaxLive"] = liveRoom
+	}
 	settings["Admission"] = limits
 	text, _ := json.Marshal(settings) // it holds only plain values
 	return []string{"GOMAXPROCS=2", hooks.SettingsVariable + "=" + string(text)}

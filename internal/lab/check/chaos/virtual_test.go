@@ -120,3 +120,10 @@ func TestSeedsInVirtualTime(t *testing.T) {
 		})
 	}
 }
+
+// No node stops, so each hand-over is from one that is crowded.
+func TestNodesThatAreFullReferLiveRepliesAndKeepEveryPromise(t *testing.T) {
+	longtest.Only(t)
+	options := Options{Seed: 1, Probes: 3, Rounds: 1, Faults: []string{"throng"}, Least: map[string]int{check.HandOvers: 1}}
+	requirePass(t, playVirtual(t, options), check.SentOn, check.HandOvers)
+}
