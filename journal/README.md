@@ -154,7 +154,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Stories with forms](stories-with-forms.md) | Why did the stories miss that a saved form destroyed work, and what do they demand now? |
 | [An independent check of 0.5.0](independent-check.md) | Do the promises hold for a checker that was not written beside the code? |
 | [The recorded load on 0.7.0](record-0.7.0.md) | Does an independent record of clients under faults keep every promise, with open forms and parked calls? |
-| [One failed run with continuous backups](failed-continuous-run.md) | What was played to repeat it, and what is ruled out? |
+| [One failed run with continuous backups](failed-continuous-run.md) | What was played to repeat it, and what is its likely cause? |
 | [The last runs of 0.6.0](last-runs-0.6.0.md) | What was played after the last fixes, and what did it find? |
 | [The cases on 0.7.0](cases-on-0.7.0.md) | Which of the independent testers' cases no longer pass, and why? |
 | [Planted bugs](planted-bugs.md) | Which of the checker's own tests passed by luck, and which of its rules were too wide? |

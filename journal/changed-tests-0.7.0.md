@@ -79,3 +79,48 @@ The promises had also said that any VMClock device guards a machine. It must be 
 | 0528a904, a retried put's doubtful removal | Within the manual. The removal must be made, or be in a conflict |
 | e90b0d34, a form's put and a failed edit that it never had | The old demand was the bug. The model still accepted that outcome, and was made to forbid it after this reading |
 | The planted add; the recorded load's narrow exports and overwritten forms | As strict. The same bug is planted, other exports must still be complete, and a conflict that holds a value shows that it had applied |
+
+## From e4627a7c to d97795aa
+
+Two models read these, each one that had not written the change.
+
+| Was looser | Why | Now |
+|---|---|---|
+| The test of `--ignore-epoch` was deleted with the service log | Nothing checked that a later restore still stops the node | It is back, with its three cases |
+| `TestTabletsLeaveASilentSiteOnceAndReturnSlowly` | Other sites' tablets were exempt for all 9 s, so the bug that had been fixed would pass | Only a dial that began in the first second is exempt |
+| `TestBothSidesRaceBesideBulk` | At most two large transactions queued, and nothing checked that any ran. It landed so, against two readers | Ten may queue, and five must commit before the last fault |
+| That test's time limit in CI | It was raised from 30 to 60 minutes | 30 again |
+| The shared tablet's race accepts `kept_server` for a put | The manual allows that, but the test did not tie the problem to that put | It does |
+| The stories: dismissing a replaced value | It opened for every id once any put had left values out | It is tied to the id |
+
+| Change | Verdict |
+|---|---|
+| The stories allow five new outcomes of forms and parked calls | Wider, each in step with a sentence of the manual. Each ends in a problem that the app sees. Only tests in `client` demand the first three |
+| Releases after a restore pass `--replace` | As strict |
+| The parts of a large transaction; streams, slots and shares of priority; room for live replies | The same bounds, or the exact figures of a new design |
+| The tests of giving way are deleted | So is the mechanism, and its successors have their own |
+| A migration during a request, on one connection and on four; the lost lookout; both manifests | The same assertions |
+| The socket workers' test repeats a failed `status` call | As strict, narrowly: that call is only its way to wait. Another test has an operator reach a full node |
+| The stalled reader's writes go to 100 regions | The same bytes and checks, for every table |
+| The race beside bulk is two tests | No fault is dropped, though the two sets no longer follow each other |
+| The slow fsync's test holds the other candidates at each step | The same hold, without the gaps |
+| The guides' tests pass over more lines of progress | Errors still count |
+| The seeded races ran on four connections, and none on the default of one | Two now run on one |
+| `untraced-stories` plays another seed, twice | A fixed failure gave way to an open one |
+
+## After d97795aa
+
+An independent tester (a model) read these.
+
+| Change | Verdict |
+|---|---|
+| The simulator's meter of idle heartbeats | The old one took the rest of a beat after a change for a period. The first mending was **looser**, since it left out every heartbeat that follows a change. The one that landed counts such a heartbeat if it is early |
+| All live tablets of a run end at one instant | As strict: the same criterion, taken earlier. The run that had failed 87 tablets is still a failed run |
+| af4b77fa, the stories: a clone may park a call behind a parked move or create | Wider, in step with the manual. The call keeps its values, and the checks of losses, doubles and reads are the same. Five kept stories now end parked, and prove less |
+| Two tests of restores expect a call on a record that was created again to be parked | As exact, and they reach the former totals after a review |
+| The hedged pull, and the penalties' model | The same cases, times and errors |
+| Workers that keep failing | Stricter: no connection may be lost |
+| A move behind a dropped link, with goals | As strict. The old case stays for replies without goals, and the new one demands an exact state first. Regrouping at every drop gains the case of a bug that was open |
+| An update that is cut from a union's | The same seed, comparison and bounds. The cases without digests went with the code for them |
+| Fixtures of the gateway's, the exchange's and the connector's tests; the search of files for planted values | Set-up only |
+| 301a1208, the recorded load's checker | Its author's own change, which nobody else has read. It excuses only a review's append that the restored cluster's feed shows it making |

@@ -81,7 +81,7 @@ It was written for 0.5.0. Each change follows a sentence of the manual.
 3. **`recover` parked two calls that had survived,** behind a lost call to another record with the same id. Each had applied once. That is one of the `needless-problems`.
 4. **A form overwrote a downloaded value with no conflict,** after the app had dismissed an earlier form's problem with that field. Another tester had found it too, and 4463ad76 is its fix. It showed in one run only, so the runs since prove little.
 5. **An edit reached another record that had taken its id.** The app had read its own create, which then failed. A script shows it with `From` too, and for a record that moves in. It is open as `form-reaches-stranger`.
-6. **Two records lacked the tablet's saved edits for about a second,** after it had moved each to the region in which those were saved. One move was of a stale copy. The other was not traced, and neither was reproduced. They are among the *untraced-reads-after-moves*.
+6. **Two records lacked the tablet's saved edits for about a second,** after it had moved each to the region in which those were saved. One move was of a stale copy. The other was not traced, and neither was reproduced. [Later runs](#tracing-the-wrong-reads) have more.
 
 [The older recoveries](recorded-recoveries.md) had untraced calls that applied in part, an untrue refusal, doubled appends and stale rows. None of those showed in these 27 runs with a restore or a recovery.
 The request that a restored store once showed twice was not looked for, since these loads have no PostgreSQL.
@@ -99,3 +99,33 @@ The request that a restored store once showed twice was not looked for, since th
 | The backup's head or its notes on access are deleted | Green, and `verify --quick` passed |
 | An attachment is deleted from the backup | **Green, though `verify` fails.** Open as `backup-green-without-attachments`. Listing millions of attachments each minute would cost too much, so the fix has to sample them |
 | A base is cut to no bytes | Green, though `verify` fails. The manual promises a warning only for what has gone |
+
+## Tracing the wrong reads
+
+Another independent tester (a model) played 16 more runs, 14 of them with a restore or a recovery. Nine had tablets move records two or three times as often (`-moves`). Two more could not start, since a port was taken.
+**Ten held, and none lost or doubled a call.** None had an untrue refusal, a doubled append, or a stale record with an absent user's edits.
+
+| Code | Runs | What did not hold | Cause |
+|---|--:|---|---|
+| d97795aa | 11 | A call showed its append without its add after `recover` | [Fixed](bugs/edit-hidden-after-move.md#records-without-a-row-and-rows-from-before-a-restore), by reading: no story has that very read |
+| | | A saved edit was missing under the tablet's own pending moves | Open |
+| | | A parked call was listed twice after two restores | [Fixed](failed-continuous-run.md#how-it-was-found) |
+| d21e4f36 | 5 | An edit was missing under the tablet's own pending moves, in two runs | Open |
+| | | A row that the servers never had read as `synced`, and was still there twelve seconds later | The first fix had caused it: it kept a row for a saved move with no edit on it. The story is `saved-move-leaves-no-row-behind` |
+
+One run held only once the checker knew that a restored cluster finishes a review which its point had begun.
+
+**Reducing a record by hand did not work:** about ten stories that copied its steps passed. Random stories of one record did, with many moves, and syncs that are cut at their first receipt or table.
+Six of 300 failed at once, the shortest in four steps, where the usual stories seldom move one record three times. After the fixes, 3 of 500 failed.
+Those that are left are the open bug `restless-record-misshown`. In the three recorded runs the tablet had two rows of one record, and pending moves of it. No story has exactly that.
+
+## Other checks
+
+| Played | Result |
+|---|---|
+| The 32 outside cases of 0.6.0's bugs, on d97795aa | 30 pass. One upgrades node by node from 0.5.0, and passes by way of 0.6.0. `init` now refuses the other's configuration, in which two crews share a row |
+| 12 live tablets and 1,000 live connections, with socket workers, while the nodes go from 0.6.0 to d97795aa | Held with the library of 0.6.0. With the new one it ended at a needless conflict: an unnamed add was `removed`, since another region's record with its id had had the field |
+| The checker with full and crowded nodes (`throng`), killed workers and rolling restarts | Three seeds held, with 146 replies sent on and 123 handed over |
+| A revocation while the tablet's node is stopped, or its links lag by 1.4 to 4 s, with live replies that pause | Seven times, nothing later was read or written. The other tablets got everything |
+| The connector under six tablets: random configurations, `init` killed half way, crashes, and 13 failovers of PostgreSQL 18, four of them asynchronous | Three loads with failovers and one without held, against a query of the tester's own |
+| `tablets min-version`, and the guide for renaming a field | As the manual says. A form that is open across the renaming is refused, and keeps its value |
