@@ -45,6 +45,11 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "Over half of all syncs are told to try again"}
+      - alert: GrouplogTabletsQueuing
+        expr: grouplog_budget_used{budget="waiting_room"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has kept tablets in its waiting room for ten minutes"}
       - alert: GrouplogDiskFilling
         expr: >-
           grouplog_disk_free_bytes < grouplog_disk_warning_bytes or

@@ -80,6 +80,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="GrouplogRefusingSyncs", severity="warning"}', value: 1}
           - {labels: '{alertname="GrouplogRefusingMostSyncs", severity="critical"}', value: 1}
+  - name: a waiting room does not empty
+    interval: 1m
+    input_series:
+      - {series: 'grouplog_ready{job="grouplog", instance="a"}', values: '1x200'}
+      - {series: 'grouplog_budget_used{job="grouplog", instance="a", budget="waiting_room"}', values: '900x20'}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="GrouplogTabletsQueuing", severity="warning"}', value: 1}
   - name: a storm of three minutes
     interval: 1m
     input_series:
