@@ -172,6 +172,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [The worst minute](worst-minute.md) | Where is the limit when 240,000 tablets return and a site is lost? |
 | [Waiting](waiting.md) | Why did tablets wait while servers idled? |
 | [Shedding](shedding.md) | When does sending a tablet to another node help? |
+| [Holding](holding.md) | Why does a busy node queue tablets before their handshakes, and pause its live replies? |
 | [A true benchmark](true-benchmark.md) | What did the first figures leave out? |
 | [The peers](peers.md) | How were PostgreSQL and NATS tuned for a fair comparison? |
 | [Scale](scale.md) | Where did each limit lie on separate machines? |

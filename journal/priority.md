@@ -75,7 +75,7 @@ In one pair of runs on three servers that shared a core, beside a CI run, widths
 ## What stands in the way
 
 - **Interactive work alone saturates the storm day,** and priority cannot order that.
-- **A node turns away two to five dials for each sync.** It calls back three tablets for each place on purpose. Holding them in place of refusing needs a new notice in the protocol.
+- A node turned away two to five dials for each sync. It now [holds them](holding.md).
 - A download that loses its link while it queues starts again at the back.
 - Splits and training do not wait for calm. They were 0.6% of the CPU.
 - No test of the product checks that overload drops no live tablet. In these runs no tablet failed for it, but at full size live tablets did leave, for late heartbeats. The senders' turns have since grown with the run queue. Of some twenty runs on shared cores, one of the old build counted an election and one of the first prototype two. Their causes were not traced.

@@ -57,6 +57,16 @@ var dispatchers atomic.Int32
 // Waiting reports whether any of the process's slices waits for its turn.
 func Waiting() bool { return dispatchers.Load() > 0 }
 
+// Lag returns the age of a class's oldest work that waits for a turn.
+func (s *Scheduler) Lag(class Class) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if waiting := s.queues[class].waiting; len(waiting) > 0 {
+		return clock.Since(waiting[0].since)
+	}
+	return 0
+}
+
 func (s *Scheduler) await(ctx context.Context, w work, cost time.Duration) error {
 	q, now := &s.queues[w.class], s.spent()
 	s.mu.Lock()

@@ -24,7 +24,8 @@ type waitingRoom struct {
 	held      []*heldDevice // by since
 	draining  bool
 	lastEntry time.Time
-	letIn     retries // for its rate
+	lastHeld  time.Time // when a device last had to wait for longer than its first notice
+	letIn     retries   // for its rate
 	elsewhere Waits
 }
 
@@ -46,6 +47,14 @@ func (c *Control) Waits() Waits {
 	defer c.mu.Unlock()
 	now := clock.Now()
 	return Waits{c.waitLocked(now, now.Add(-wire.HeadStart)), c.waitLocked(now, now)}
+}
+
+// Holding reports whether devices are being kept waiting, or have been within the last second.
+func (c *Control) Holding() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	since := clock.Since(c.room.lastHeld)
+	return since < time.Second || since <= wire.HoldPeriod && len(c.room.held) > 0
 }
 
 // SetWaitsElsewhere tells of the other nodes'. A device is sent on if it would wait much longer here.
@@ -149,7 +158,8 @@ func (c *Control) betterElsewhereLocked(now time.Time, d *heldDevice) bool {
 func (c *Control) review(d *heldDevice, serving bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch now := clock.Now(); {
+	c.room.lastHeld = clock.Now()
+	switch now := c.room.lastHeld; {
 	case !serving || now.Sub(c.handshaking.when) > wire.HoldPeriod:
 		c.dismissLocked(c.room.find(d), c.retries.refuse(now, 0, nodeIsFull))
 	case c.betterElsewhereLocked(now, d):

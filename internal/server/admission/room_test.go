@@ -122,3 +122,18 @@ func TestANodeThatLetsNobodyInSendsItsHeldDevicesOn(t *testing.T) {
 		time.Sleep(2 * roomPeriod)
 	})
 }
+
+func TestANodeIsHoldingForAsLongAsItsBacklogLasts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		node := newModel(100)
+		for at, want := range map[time.Duration]bool{100 * time.Millisecond: false, 5 * time.Second: true, 17 * time.Second: true, 22 * time.Second: false} {
+			time.AfterFunc(at, func() {
+				if node.Holding() != want {
+					t.Errorf("after %v, holding is not %v", at, want)
+				}
+			})
+		}
+		heldStorm(t.Context(), []*model{node}, 2000, 5*time.Second)
+		time.Sleep(time.Minute)
+	})
+}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -111,10 +112,13 @@ func TestLiveTabletsStayWhileAllNodesArePausedButNotForEver(t *testing.T) {
 	})
 }
 
+// smallNode is overloaded by a few tablets.
+var smallNode = localcluster.Options{Nodes: 1, Shards: 2, Node: func(int) localcluster.NodeOptions {
+	return localcluster.NodeOptions{Env: []string{hooks.SettingsVariable + `={"Admission": {"SlotsPerCore": 1, "ShortQueue": 1, "LongQueue": 2}}`}}
+}}
+
 func TestOverloadKeepsLiveTabletsAndServesEveryReconnect(t *testing.T) {
-	settings := hooks.SettingsVariable + `={"Admission": {"SlotsPerCore": 1, "ShortQueue": 1, "LongQueue": 2}}`
-	options := localcluster.Options{Nodes: 1, Shards: 2, Node: func(int) localcluster.NodeOptions { return localcluster.NodeOptions{Env: []string{settings}} }}
-	withFleet(t, options, func(f *fleet) {
+	withFleet(t, smallNode, func(f *fleet) {
 		const live, reconnects = 10, 200
 		var stores []*device.Light
 		var engines []*device.Device
@@ -169,6 +173,36 @@ func TestARequestInALongQueueGetsFewHeartbeatsAndKeepsItsPlace(t *testing.T) {
 		}
 		if reads := len(met.heard); reads > 2*int(queue/wire.HoldPeriod) {
 			f.Errorf("it heard from the node %d times", reads)
+		}
+	})
+}
+
+func TestAFirstDownloadGivesWayToHeldTabletsButNotForEver(t *testing.T) {
+	withFleet(t, smallNode, func(f *fleet) {
+		for i := range 30 {
+			must(f.office.Do("large", []*pb.Edit{{Type: "order", Id: fmt.Sprint(i), Fields: []*pb.Field{{Name: "photo", Value: random(10_000), Kind: pb.Field_BYTES}}}}))
+		}
+		budgets := f.machines.Node(f.cluster.DataDir(0)).Budgets
+		for _, c := range []struct{ storm, takes time.Duration }{{0, 0}, {20 * time.Second, 20 * time.Second}, {time.Minute, 45 * time.Second}} {
+			storm, end := context.WithTimeout(f.Context(), c.storm)
+			var crowd sync.WaitGroup
+			_, d := f.engine(0, "large")
+			for range 25 * cores.All {
+				crowd.Go(func() {
+					for ; storm.Err() == nil; time.Sleep(10 * time.Millisecond) {
+						_ = budgets.Hold(storm, time.Millisecond, func() bool { return true }, func() error { return nil })
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			began := time.Now()
+			must(d.Sync(f.Context()))
+			if took := time.Since(began); took < c.takes-2*time.Second || took > c.takes+5*time.Second {
+				f.Errorf("beside a storm of %v it took %v", c.storm, took)
+			}
+			end()
+			crowd.Wait()
+			time.Sleep(5 * time.Second)
 		}
 	})
 }

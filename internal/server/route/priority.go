@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -19,6 +20,11 @@ const (
 	sliceBytes        = 256 << 10
 	sendCost          = 500 * time.Microsecond
 )
+
+// Up to the age of bulkGivesWay, a bulk download does not begin while devices are in the waiting room, or edits have waited for lateBacklog.
+// Its share of the CPU does not bound what it takes from those, since much of sending is the kernel's work.
+// That age outlasts a storm's peak, and leaves most of two minutes.
+const bulkGivesWay, lateBacklog = 45 * time.Second, time.Second
 
 // sendWait bounds a wait inside a reply's frame, during which the device hears no heartbeat.
 const sendWait = 100 * time.Millisecond
@@ -48,11 +54,18 @@ func (r *Router) awaitBulkPlan(ctx context.Context, call *pb.TablesCall) (contex
 	if err := r.bulkPlans.Acquire(ctx); err != nil {
 		return nil, err
 	}
+	giveWay(ctx, func() bool { return r.budgets.Holding() || r.Scheduler.Lag(priority.Backlog) > lateBacklog })
 	if err := priority.Yield(ctx, planCost); err != nil {
 		r.bulkPlans.Release()
 		return nil, err
 	}
 	return ctx, nil
+}
+
+// giveWay returns once nothing more urgent is late, or a bulk download is old enough, or ctx has ended.
+func giveWay(ctx context.Context, late func() bool) {
+	for priority.Age(ctx) < bulkGivesWay && late() && loops.Sleep(ctx, 100*time.Millisecond) {
+	}
 }
 
 // wasteAfter returns planner.Options.Waste for a download that has waited so long. The queue shows that the cores are scarcer than its link,
