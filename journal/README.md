@@ -96,6 +96,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Connected tablets](live.md) | How does a change reach a crowd for one write each? |
 | [Moving live tablets](referrals.md) | How do they leave a full, stopping or silent node without a herd? |
 | [Busy regions](busy-regions.md) | What do their readers cost, and can their reconnects spread? |
+| [Less work in a storm](storm-cpu.md) | What did live passes and streams between nodes cost, and what bounds a hot region? |
 | [More live tablets than open files](socket-workers.md) | Why do child processes hold the sockets, and not relays, and what does that cost? |
 | [What a connection costs](connection-cost.md) | How much of a storm is handshakes, stacks and packets, and what could be saved? |
 | [Urgent work before bulk](urgent-first.md) | How do an edit and a new order overtake a long download? |

@@ -20,7 +20,7 @@ One node on two cores, 760 tablets in four regions, four tables of 16 groups eac
 
 The old node was saturated, which gathered for it. For each commit, the union alone takes a pass from 13 µs to under 3. What is left is mostly maps and the writes themselves. The price is delay: up to 0.2 s in a busy region, and up to 1.2 s on a busy node.
 
-**At full size this gained less:** live planning was still 10% of an overloaded node's CPU, with two and a half times the readers. That profile has not been taken apart.
+**At full size this gained less:** live planning was still 10% of an overloaded node's CPU, with two and a half times the readers. [The pass has since been rewritten](storm-cpu.md).
 
 | Not built | Why not |
 |---|---|
@@ -49,4 +49,4 @@ All of a region's tablets dialled its leader. Now the nodes add up their syncs b
 So the busiest server has 1.3 times less to do, or 1.5 beyond the idlest's share, for 7% more in all. The waits are no better, and cannot be while all servers share their cores. The ceiling itself was not measured: that takes a core for each holder, and as many for the simulator.
 
 **Wrong guess: deciding is 8% of the leader's work.** With the look-ahead that each upload's request does, it was about a quarter, and it stays on the leader. And each holder now builds its own snapshots, whenever a group has changed by an eighth, which follows the writes and so does not divide.
-By those costs the gain is bounded at about two. More takes the look-ahead on the holder that has the upload, and snapshots that are built once.
+By those costs the gain is bounded at about two. More takes the look-ahead on the holder that has the upload, and snapshots that are built once. [The ceiling has since been measured](storm-cpu.md#a-hot-regions-ceiling).
