@@ -48,12 +48,13 @@ func MarkOfHash(hash uint64) uint32 { return uint32(hash) &^ formBits }
 // columnMark is the NameMark of a column's field, with its form: one field may have a column for each.
 func columnMark(column string) uint32 {
 	name, form := cutForm(column)
-	return NameMark([]byte(name)) | uint32(1+slices.Index([]string{formJSON, formBytes, formJSON64}, form))
+	return NameMark([]byte(name)) | Form(form).mark()
 }
 
-func fieldMark(f record.Field) uint32 {
-	column, _ := unguardedCell(f)
-	return columnMark(column)
+func fieldMark(f record.Field) uint32 { return NameMark(f.Name) | FormOf(f).mark() }
+
+func (form Form) mark() uint32 {
+	return uint32(1 + slices.Index([]Form{formJSON, formBytes, formJSON64}, form))
 }
 
 // Mark identifies a field's name and value, however its JSON is spelled.
@@ -66,7 +67,7 @@ func Mark(f record.Field) uint64 {
 
 // BaselineOf returns the baseline of a record.
 func BaselineOf(region string, r record.Record) Baseline {
-	b := Baseline(nil).with(RegionField(region)).with(PlaceField(r.Key.Place()))
+	b := make(Baseline, 0, 40*markSize).with(RegionField(region)).with(PlaceField(r.Key.Place()))
 	for f := range r.Body.Fields() {
 		b = b.with(f)
 	}

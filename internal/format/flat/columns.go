@@ -4,12 +4,28 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
 
 // Fold returns a column's name without the differences that a person does not mean: case, outer spaces and how accents are encoded.
 func Fold(name string) string { return strings.ToLower(norm.NFC.String(strings.TrimSpace(name))) }
+
+// AppendFold appends Fold(name). For ASCII it allocates nothing.
+func AppendFold(dst []byte, name string) []byte {
+	start := len(dst)
+	dst = append(dst, strings.TrimSpace(name)...)
+	for i, c := range dst[start:] {
+		if c >= utf8.RuneSelf {
+			return append(dst[:start], Fold(name)...)
+		}
+		if c-'A' <= 'Z'-'A' {
+			dst[start+i] += 'a' - 'A'
+		}
+	}
+	return dst
+}
 
 // FindName returns the name among a file's columns, or a table's fields, that a flag means: its very text, or else the only one that
 // folds to the same. If there is none, it returns the flag's text.

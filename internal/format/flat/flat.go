@@ -48,58 +48,88 @@ const (
 
 // Member returns the name and JSON text that stand for f in a JSON object.
 func Member(f record.Field) (name string, value []byte) {
-	if name, text, ok := asBase64(f); ok {
-		return name, []byte(`"` + text + `"`)
+	if form := base64Form(f); form != "" {
+		return string(f.Name) + form, []byte(`"` + base64Text(f) + `"`)
 	}
-	return ownName(f), f.Value
+	return ownName(string(f.Name)), f.Value
 }
 
 // Cell returns the column and text that stand for f in a CSV row.
 func Cell(f record.Field) (column, text string) {
-	column, text = unguardedCell(f)
-	return Guard(column), Guard(text)
+	form := FormOf(f)
+	return form.Column(string(f.Name)), form.Text(f)
 }
 
-func unguardedCell(f record.Field) (column, text string) {
-	column, text, ok := asBase64(f)
-	if !ok {
-		column, text = string(f.Name)+formJSON, string(f.Value)
-		if plain, ok := plainText(f.Value); ok {
-			column, text = ownName(f), plain
-		}
+// Form is the way in which a CSV cell holds a value. With a field's name, it says which column that goes in.
+type Form string
+
+// FormOf returns the form of f's cell, which costs much less than the cell.
+func FormOf(f record.Field) Form {
+	if form := base64Form(f); form != "" {
+		return Form(form)
 	}
-	return column, text
+	if isPlainText(f.Value) {
+		return formValue
+	}
+	return formJSON
 }
 
-func asBase64(f record.Field) (name, text string, ok bool) {
+// Column returns the header's cell for a field in this form.
+func (form Form) Column(name string) string {
+	if form == formValue {
+		return Guard(ownName(name))
+	}
+	return Guard(name + string(form))
+}
+
+// Text returns the cell of a field that has this form.
+func (form Form) Text(f record.Field) string {
 	switch {
-	case f.Kind == pb.Field_BYTES && len(f.Value) == 0:
-		return string(f.Name) + formBytes, "=", true // an empty cell would mean no field
-	case f.Kind == pb.Field_BYTES:
-		name = string(f.Name) + formBytes
-	case bytes.ContainsAny(f.Value, "\r\n") || len(bytes.TrimSpace(f.Value)) != len(f.Value) || !jsontext.Value(f.Value).IsValid():
-		name = string(f.Name) + formJSON64
-	default:
-		return "", "", false
+	case form == formJSON:
+		return Guard(string(f.Value))
+	case form != formValue:
+		return Guard(base64Text(f))
+	case bytes.IndexByte(f.Value, '\\') < 0:
+		return Guard(string(f.Value[1 : len(f.Value)-1]))
 	}
-	return name, base64.StdEncoding.EncodeToString(f.Value), true
+	text, _ := jsontext.AppendUnquote(nil, f.Value) // FormOf has done so
+	return Guard(string(text))
 }
 
-// plainText returns the text of a JSON string, if quoting it again gives the same bytes.
-func plainText(value []byte) (string, bool) {
+// base64Form returns "" for a value that a file keeps as text.
+func base64Form(f record.Field) string {
+	switch {
+	case f.Kind == pb.Field_BYTES:
+		return formBytes
+	case record.IsPlainString(f.Value):
+		return ""
+	case bytes.ContainsAny(f.Value, "\r\n") || len(bytes.TrimSpace(f.Value)) != len(f.Value) || !jsontext.Value(f.Value).IsValid():
+		return formJSON64
+	}
+	return ""
+}
+
+func base64Text(f record.Field) string {
+	if f.Kind == pb.Field_BYTES && len(f.Value) == 0 {
+		return "=" // an empty cell would mean no field
+	}
+	return base64.StdEncoding.EncodeToString(f.Value)
+}
+
+// isPlainText reports whether a valid value is a JSON string whose text, quoted again, gives the same bytes.
+func isPlainText(value []byte) bool {
 	if len(value) <= 2 || value[0] != '"' {
-		return "", false
+		return false
 	}
 	if bytes.IndexByte(value, '\\') < 0 {
-		return string(value[1 : len(value)-1]), true
+		return true
 	}
 	text, err := jsontext.AppendUnquote(nil, value)
 	again, _ := jsontext.AppendQuote(nil, text)
-	return string(text), err == nil && bytes.Equal(again, value) && bytes.IndexByte(text, '\r') < 0
+	return err == nil && bytes.Equal(again, value) && bytes.IndexByte(text, '\r') < 0
 }
 
-func ownName(f record.Field) string {
-	name := string(f.Name)
+func ownName(name string) string {
 	if name == "" || name[0] == '_' || strings.Contains(name, ":") {
 		return name + formValue
 	}

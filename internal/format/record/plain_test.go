@@ -9,11 +9,11 @@ import (
 func TestPlainStringsAreJSON(t *testing.T) {
 	for c := range 256 {
 		value := []byte{'"', 'a', byte(c), '"'}
-		if want := c < 128 && json.Valid(value); isPlainString(value) != want {
+		if want := c < 128 && json.Valid(value); IsPlainString(value) != want {
 			t.Errorf("byte %d: want %v", c, want)
 		}
 	}
-	if isPlainString([]byte(`"`)) || isPlainString([]byte(`"a`)) {
+	if IsPlainString([]byte(`"`)) || IsPlainString([]byte(`"a`)) {
 		t.Error("an open string passed")
 	}
 }

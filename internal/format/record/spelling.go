@@ -84,7 +84,7 @@ func AppendToSum(sum uint64, item []byte) uint64 {
 // canonical returns the one spelling of a JSON value: that of RFC 8785, except that numbers keep every digit.
 // Text whose meaning is unclear, such as half a surrogate pair or a repeated member, is its own spelling.
 func canonical(text []byte) []byte {
-	if isPlainString(text) {
+	if IsPlainString(text) {
 		return text
 	}
 	if size := numberSize(text); size > 0 && size == len(text) {

@@ -128,7 +128,7 @@ func checkField(op pb.Edit_Op, f *pb.Field, maxDepth int) error {
 		return err
 	}
 	switch {
-	case f.Kind == pb.Field_JSON && isPlainString(f.Value):
+	case f.Kind == pb.Field_JSON && IsPlainString(f.Value):
 	case f.Kind == pb.Field_JSON:
 		if !json.Valid(f.Value) || !utf8.Valid(f.Value) {
 			return fmt.Errorf("field %q is not JSON text in UTF-8", f.Name)
@@ -144,8 +144,8 @@ func checkField(op pb.Edit_Op, f *pb.Field, maxDepth int) error {
 	return nil
 }
 
-// isPlainString recognises the commonest value, ASCII text without escapes, several times faster than a JSON parser.
-func isPlainString(value []byte) bool {
+// IsPlainString recognises the commonest value, ASCII text without escapes, several times faster than a JSON parser.
+func IsPlainString(value []byte) bool {
 	if len(value) < 2 || value[0] != '"' || value[len(value)-1] != '"' {
 		return false
 	}
