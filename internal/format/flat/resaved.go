@@ -41,7 +41,8 @@ var (
 const longestTyped = 64
 
 func isNumeral(text string) bool {
-	return strings.ContainsAny(text, "0123456789") && numeral.MatchString(text)
+	const digits = "0123456789"
+	return strings.ContainsAny(text, digits) && (strings.Trim(text, digits) == "" || numeral.MatchString(text)) // most ids need no more
 }
 
 // Typed reports whether a text may be a number, a date, a time or a truth value as a spreadsheet writes it, in any language.

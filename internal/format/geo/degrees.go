@@ -32,13 +32,26 @@ func Degrees(text string) (degrees float64, ok bool) {
 // DegreesIn reads a JSON number or string as Degrees does.
 func DegreesIn(value []byte) (float64, bool) {
 	value = bytes.TrimSpace(value)
-	if len(value) > longestDegrees || !bytes.ContainsAny(value, "0123456789") {
+	if len(value) > longestDegrees || hasForeignSign(value) || !bytes.ContainsAny(value, "0123456789") {
 		return 0, false
 	}
 	if value[0] == '"' {
 		value, _ = jsontext.AppendUnquote(nil, value) // what is not text is no number either
 	}
 	return Degrees(string(value))
+}
+
+// hasForeignSign rules out most texts, dates and times at a glance, since an export tries every field of every record.
+func hasForeignSign(value []byte) bool {
+	for _, c := range value {
+		if c == '\\' { // the letters that follow may stand for anything
+			return false
+		}
+		if lower := c | 0x20; c == '/' || c == ':' || lower >= 'a' && lower <= 'z' && lower != 'e' {
+			return true
+		}
+	}
+	return false
 }
 
 // PointOf returns the middle of a geometry, or the point of a latitude and a longitude. It is not known if a field is missing or empty.
