@@ -3,10 +3,9 @@ package exporter
 
 import (
 	"bufio"
-	"encoding/csv"
+	"bytes"
 	"fmt"
 	"io"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -71,25 +70,15 @@ func Write(w io.Writer, walk Walk, options Options) (summary Summary, err error)
 		return summary, book.Close(err)
 	}
 	out := bufio.NewWriterSize(w, 256<<10)
-	var write func(record.Table, record.Record) error
 	switch options.Format {
 	case CSV:
-		write, err = startCSV(out, walk)
+		summary.Records, err = writeCSV(out, walk)
 	case Lines:
-		write = func(t record.Table, r record.Record) error {
-			_, err := out.Write(append(appendMembers(out.AvailableBuffer(), t, r, false), "}\n"...))
-			return err
-		}
+		summary.Records, err = writeBatches(out, walk, renderLines)
 	case GeoJSON:
-		write, err = startGeoJSON(out, walk, options, &summary)
+		summary, err = writeGeoJSON(out, walk, options)
 	default:
 		err = options.Check()
-	}
-	if err == nil {
-		err = walk(func(t record.Table, r record.Record) error { summary.Records++; return write(t, r) })
-	}
-	if err == nil && options.Format == GeoJSON {
-		_, err = out.WriteString("\n]}\n")
 	}
 	if err != nil {
 		return Summary{}, err
@@ -104,34 +93,10 @@ func leadingCells(t record.Table, r record.Record) [5]string {
 	return [5]string{t.Region, t.Type, r.Key.ID(), r.Key.Place(), flat.StampCell(t, r)}
 }
 
-func startCSV(out *bufio.Writer, walk Walk) (func(record.Table, record.Record) error, error) {
-	columns := map[string]int{}
-	err := walk(func(_ record.Table, r record.Record) error {
-		for f := range r.Body.Fields() {
-			name, _ := flat.Cell(f)
-			columns[name] = 0
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+func renderLines(text *bytes.Buffer, rows []row) {
+	for _, r := range rows {
+		text.Write(append(appendMembers(text.AvailableBuffer(), r.Table, r.Record, false), "}\n"...))
 	}
-	cells := slices.Concat(leadingColumns, slices.Sorted(maps.Keys(columns)))
-	for i, name := range cells {
-		columns[name] = i
-	}
-	rows := csv.NewWriter(out) // it shares out's buffer
-	return func(t record.Table, r record.Record) error {
-		clear(cells)
-		for i, text := range leadingCells(t, r) {
-			cells[i] = flat.Guard(text)
-		}
-		for f := range r.Body.Fields() {
-			name, text := flat.Cell(f)
-			cells[columns[name]] = text
-		}
-		return rows.Write(cells)
-	}, rows.Write(cells)
 }
 
 func appendString(dst []byte, text string) []byte {

@@ -20,13 +20,14 @@ import (
 // coordinates names a table's fields of latitude and longitude.
 type coordinates [2]string
 
-func startGeoJSON(out *bufio.Writer, walk Walk, options Options, summary *Summary) (func(record.Table, record.Record) error, error) {
+func writeGeoJSON(out *bufio.Writer, walk Walk, options Options) (summary Summary, err error) {
 	fields, err := findCoordinates(walk, options)
 	if err != nil {
-		return nil, err
+		return summary, err
 	}
-	_, err = out.WriteString(`{"type":"FeatureCollection","features":[`)
-	return func(t record.Table, r record.Record) error {
+	_, _ = out.WriteString(`{"type":"FeatureCollection","features":[`) // out keeps its first error
+	err = walk(func(t record.Table, r record.Record) error {
+		summary.Records++
 		geometry, asStored := geometryOf(r.Body.Get(flat.Geometry))
 		mark := geometry
 		if names, found := fields[t]; geometry == nil && found {
@@ -46,7 +47,11 @@ func startGeoJSON(out *bufio.Writer, walk Walk, options Options, summary *Summar
 		}
 		_, err := out.Write(appendFeature(append(line, '\n'), t, r, geometry, mark, asStored))
 		return err
-	}, err
+	})
+	if err == nil {
+		_, err = out.WriteString("\n]}\n")
+	}
+	return summary, err
 }
 
 // findCoordinates finds the fields that the options mean in each table, as an import finds its columns.
