@@ -75,7 +75,11 @@ func (s *csvSource) isTitle(cells []string) bool {
 	return false
 }
 
-func (h laterHeaders) isName(cell string) bool { return h.names[flat.Fold(cell)] }
+// isName sees every cell of a file, twice and on one core.
+func (h laterHeaders) isName(cell string) bool {
+	var room [128]byte
+	return h.names[string(flat.AppendFold(room[:0], cell))]
+}
 
 // onlyWords reports whether a row has different words in all of its cells.
 func onlyWords(cells []string) bool {
