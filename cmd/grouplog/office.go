@@ -70,9 +70,11 @@ func (o *officeTool) do(call office.Call, reply any) error {
 }
 
 // show prints one line: v as JSON, or the cells for a person.
-func (o *officeTool) show(v any, cells ...any) error {
+func (o *officeTool) show(v any, cells ...any) error { return o.showTo(o.cmd.OutOrStdout(), v, cells) }
+
+func (o *officeTool) showTo(w io.Writer, v any, cells []any) error {
 	if o.json {
-		return writeJSON(o.cmd.OutOrStdout(), v)
+		return writeJSON(w, v)
 	}
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
@@ -85,7 +87,7 @@ func (o *officeTool) show(v any, cells ...any) error {
 			texts[i] = fmt.Sprint(cell)
 		}
 	}
-	_, err := fmt.Fprintln(o.cmd.OutOrStdout(), strings.TrimSpace(strings.Join(texts, "  ")))
+	_, err := fmt.Fprintln(w, strings.TrimSpace(strings.Join(texts, "  ")))
 	return err
 }
 

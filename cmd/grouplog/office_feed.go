@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"net/http"
@@ -28,19 +29,20 @@ func (o *officeTool) feedCommand() *cobra.Command {
 		if force {
 			query["force"] = "1"
 		}
-		for {
-			var page office.Feed
-			if err := o.do(office.Call{Path: []string{"feed"}, Query: query}, &page); err != nil {
-				if follow && o.cmd.Context().Err() != nil {
-					return nil
-				}
+		previous := cursor
+		for page, err := range o.client.Pages(o.cmd.Context(), query, follow) {
+			if err != nil && follow && o.cmd.Context().Err() != nil {
+				return nil
+			}
+			if err == nil {
+				err = o.showChanges(page, consumer, previous)
+			}
+			if err != nil {
 				return err
 			}
-			if err := o.showChanges(page, consumer, query["cursor"]); err != nil || !page.More && !follow {
-				return err
-			}
-			query["cursor"] = page.Cursor
+			previous = page.Cursor
 		}
+		return nil
 	})
 	cmd.Long = cmd.Short + ". With --json, each page of changes is followed by a line with the cursor to go on from."
 	filterFlags(cmd, &filter)
@@ -52,10 +54,18 @@ func (o *officeTool) feedCommand() *cobra.Command {
 }
 
 func (o *officeTool) showChanges(page office.Feed, consumer, previous string) error {
+	out := bufio.NewWriterSize(o.cmd.OutOrStdout(), 64<<10)
 	for _, c := range page.Changes {
-		if err := o.show(c, c.Time, sentence(writerText(c.Writer, c.Author)), c.Op, c.Region, c.Type, c.ID, sentence(changeText(c))); err != nil {
+		var cells []any
+		if !o.json { // they cost as much as the JSON
+			cells = []any{c.Time, sentence(writerText(c.Writer, c.Author)), c.Op, c.Region, c.Type, c.ID, sentence(changeText(c))}
+		}
+		if err := o.showTo(out, c, cells); err != nil {
 			return err
 		}
+	}
+	if err := out.Flush(); err != nil {
+		return err
 	}
 	commit := office.Commit{Cursor: page.Cursor}
 	switch {
