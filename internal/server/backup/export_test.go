@@ -6,3 +6,5 @@ var MaxSettingsBytes = &maxSettingsBytes
 func (b *Backup) Seal() { b.Sum = b.sum() }
 
 var SumOf = (*Manifest).sum
+
+var Decompress = Shard.decompress

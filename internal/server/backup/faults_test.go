@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"os"
@@ -40,7 +41,7 @@ func copies(t *testing.T, b *backup.Backup, dir string) map[string]int {
 		must(t, err)
 		file, err := os.Open(filepath.Join(dir, fmt.Sprintf("shard-%04d", s.ID)))
 		must(t, err)
-		must(t, errors.Join(shard.Restore(s.Index, file), file.Close()))
+		must(t, errors.Join(backup.Decompress(s, file, func(r io.Reader) error { return shard.Restore(s.Index, r) }), file.Close()))
 		names, err := shard.Tables()
 		must(t, err)
 		for _, name := range names {

@@ -72,6 +72,8 @@ type File struct {
 type Shard struct {
 	ID    replica.ShardID `json:"shard"`
 	Index uint64          `json:"index"` // of the last Raft entry that it reflects
+	// Compressed means that the file is the snapshot in zstd. Its size and checksum are of the file as it is.
+	Compressed bool `json:"compressed,omitempty"`
 	File
 }
 
@@ -87,6 +89,9 @@ func (m *Manifest) sum() string {
 	}
 	for _, s := range m.Shards {
 		text = fmt.Appendln(text, uint16(s.ID), s.Index, s.SHA256)
+		if s.Compressed {
+			text = fmt.Appendln(text, "compressed")
+		}
 	}
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:])

@@ -229,7 +229,7 @@ func (t *taker) cut(ctx context.Context, leaders []*share) error {
 	t.backup.Shards = make([]Shard, dataShards(t.backup.Cluster))
 	for i := range t.backup.Shards {
 		shard := &t.backup.Shards[i]
-		shard.ID = placement.FleetShard + replica.ShardID(i)
+		shard.ID, shard.Compressed = placement.FleetShard+replica.ShardID(i), formatFor(t.format) >= firstCompressedFormat
 		at := slices.IndexFunc(pinned, func(indexes map[replica.ShardID]uint64) bool { return indexes[shard.ID] != 0 })
 		if at < 0 {
 			return fmt.Errorf("shard %d changed its leader, or was too slow to answer", shard.ID)
@@ -270,7 +270,10 @@ func (t *taker) copy(ctx context.Context, from *share, shard *Shard, limit *rate
 	}
 	sum := newSummer()
 	paced := writerFunc(func(p []byte) (int, error) { return len(p), limit.WaitN(ctx, len(p)) })
-	_, err = io.CopyBuffer(io.MultiWriter(file, sum, paced), watched(response.Body), make([]byte, copyBytes))
+	err = shard.compress(io.MultiWriter(file, sum), func(snapshot io.Writer) error {
+		_, err := io.CopyBuffer(io.MultiWriter(snapshot, paced), watched(response.Body), make([]byte, copyBytes))
+		return err
+	})
 	shard.File = sum.file()
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -142,7 +142,8 @@ func install(ctx context.Context, into *store.Store, shard Shard, r io.Reader) (
 	if err != nil {
 		return nil, err
 	}
-	if err := loaded.Restore(shard.Index, checked(ctx, r, shard.File)); err != nil {
+	restore := func(snapshot io.Reader) error { return loaded.Restore(shard.Index, snapshot) }
+	if err := shard.decompress(checked(ctx, r, shard.File), restore); err != nil {
 		return nil, err
 	}
 	if loaded.Applied() != shard.Index {
