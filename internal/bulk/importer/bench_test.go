@@ -4,12 +4,19 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/sim/usage"
+	"github.com/grouplog/grouplog/internal/server/backup"
 )
 
 // workOrders returns a CSV file of made-up orders: 21 columns and about 300 bytes a row, at random places.
@@ -64,3 +71,42 @@ type newCluster struct{ *sender.Sender }
 func (newCluster) Tables() ([]record.Table, error) { return nil, nil }
 
 func (newCluster) Find(string, map[string][]string) ([]Holder, error) { return nil, nil }
+
+// BenchmarkCommands takes 200,000 rows through the command line and five server processes, and reports what each step costs a row.
+func BenchmarkCommands(b *testing.B) {
+	const rows = 200_000
+	cluster, dir := localcluster.ForTest(b, localcluster.Options{Nodes: 5, Shards: 64, Memory: "1GiB"}), b.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "in.csv"), workOrders(rows, func(row int) int { return row % 5 }), 0o600); err != nil {
+		b.Fatal(err)
+	}
+	servers := func() (spent time.Duration) {
+		for i := range cluster.Size() {
+			spent += usage.ServerCPU(cluster.PID(i))
+		}
+		return spent
+	}
+	run := func(step, line string, values ...any) {
+		command := exec.CommandContext(b.Context(), localcluster.Binary(b), append(strings.Fields(fmt.Sprintf(line, values...)), "--profile", cluster.ProfilePath())...)
+		var complaints strings.Builder
+		command.Dir, command.Stderr = dir, &complaints
+		start, before := time.Now(), servers()
+		if err := command.Run(); err != nil {
+			b.Fatal(step, err, complaints.String())
+		}
+		own := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+		for unit, spent := range map[string]time.Duration{"wall": time.Since(start), "command": own, "servers": servers() - before} {
+			b.ReportMetric(float64(spent.Microseconds())/rows, step+"-"+unit+"-µs")
+		}
+	}
+	for n := 1; b.Loop(); n++ {
+		run("import", "import in.csv --type t%d --id id --region-column area --lat lat --lon lon", n)
+		run("export", "export out.csv --type t%d", n)
+		run("feed", "office feed --json --type t%d", n)
+		run("backup", "backup backup%d", n)
+		taken, err := backup.Open(filepath.Join(dir, fmt.Sprint("backup", n)))
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(taken.Size())/float64(n*rows), "backup-bytes")
+	}
+}
