@@ -9,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
 )
 
 // Present returns the names of the planted values that some bytes hold.
@@ -26,7 +28,8 @@ func Present(content []byte, planted map[string][]byte) (found []string) {
 	return found
 }
 
-// InFiles searches every file under a folder. The database's tables are decompressed, with their deleted and overwritten rows.
+// InFiles searches every file under a folder. A backup's shards are decompressed, and so are the database's tables,
+// with their deleted and overwritten rows.
 func InFiles(t testing.TB, dir string, planted map[string][]byte) (found []string) {
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		var content []byte
@@ -35,6 +38,9 @@ func InFiles(t testing.TB, dir string, planted map[string][]byte) (found []strin
 		}
 		if err == nil && filepath.Ext(path) == ".sst" {
 			content = append(content, tableRows(content)...)
+		}
+		if err == nil && strings.HasPrefix(entry.Name(), "shard-") && new(zstd.Header).Decode(content) == nil {
+			content, err = zstd.DecodeTo(nil, content)
 		}
 		found = append(found, Present(content, planted)...)
 		if os.IsNotExist(err) {

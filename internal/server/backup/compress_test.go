@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/lab/filesearch"
 	"github.com/grouplog/grouplog/internal/server/backup"
 )
 
@@ -15,8 +17,9 @@ import (
 func TestACompressedShardIsInstalledOnlyIfItIsWhole(t *testing.T) {
 	t.Parallel()
 	site := smallSite(t)
+	long := strings.Repeat("id", 30)
 	for i := range 20 {
-		site.Write("north", put("order", fmt.Sprint(i), "n"))
+		site.Write("north", put("order", fmt.Sprint(long, i), "n"))
 	}
 	b, dir := take(t, site, backup.Options{})
 	shard := slices.MaxFunc(b.Shards, func(a, b backup.Shard) int { return int(a.Size - b.Size) })
@@ -31,6 +34,11 @@ func TestACompressedShardIsInstalledOnlyIfItIsWhole(t *testing.T) {
 		return err
 	}))
 	must(t, file.Close())
+
+	// The tests of erasure trust this search when it finds nothing.
+	if found := filesearch.InFiles(t, dir, map[string][]byte{"id": []byte(long)}); len(found) != 1 {
+		t.Errorf("a search of the files found %q", found)
+	}
 
 	whole, err := os.ReadFile(path)
 	must(t, err)
