@@ -133,6 +133,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [The feed](feed.md) | What makes it late, and where do previous values come from? |
 | [Import](import.md) | Which row of an id wins, and how are unsorted files loaded? |
 | [Importing again](import-again.md) | How is a changed file told from a changed record? |
+| [Bulk speed](bulk-speed.md) | What bounds an export, the feed and an import, and why is a backup compressed? |
 | [Exports that a spreadsheet has saved](resaved-exports.md) | How is a clerk's edit told from a spreadsheet's rewrite? |
 | [Who reads a shared tablet](who-reads.md) | How does a tablet keep one user's tables from the next while it is offline? |
 | [Renamed users](renamed-users.md) | How do revocations and unsent edits follow a user whose name changes? |
