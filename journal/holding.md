@@ -33,7 +33,9 @@ Tablets of 0.6.0, browsers and tablets behind a proxy that ends TLS are shed as 
 | From 100 to 120 s: the same | 2,292 and 4,710 | 2,523 and 448 |
 | From 100 to 120 s: syncs answered `overloaded` | 647 | 0 |
 | Tablets are turned away, or held, until | 320 s | 140 s |
+| Failed tablets, in all | 6,632 | 0 |
 
+**The marks are still missed.** In the worst minute the p99 was 28 s for ordinary reconnects, 49 s for live changes and 52 s for dispatches, against 15. Live calls took 7 s, and bulk 33 s of its 120.
 The rooms held 28,000 at the peak. Most of those turned away came from the two slowest nodes, and one room was full.
 
 **On one machine.** Five servers shared one core. 5,200 tablets came in 20 s beside 800 live ones, which is about twice what the core can do, and two servers went silent at 4 s. The old and the new build ran side by side.
@@ -50,17 +52,23 @@ The rooms held 28,000 at the peak. Most of those turned away came from the two s
 
 So a reconnect costs no more in the overload, but that says little: a calm run has small batches, and three times as long to idle. The simulator was up to 0.9 s late in the overload.
 
+A second overloaded pair ran on a busier machine, with the simulator 26 and 12 s late. The ordinary p99 was 41 s before and 33 after, at 12.6 and 11.1 CPU-ms. But **live tablets came back later,** after 34 s against 24 at 99%. That was not traced. On so slow a node, full slots alone are several seconds' work.
+
 **A rig that showed nothing.** Ten servers on four cores, with 6,000 reconnects and 3,000 live tablets, gave an ordinary p99 of 17.5 s before and 16.1 after. Each had 512 slots, which took in nearly the whole backlog, and the simulator ran 4 s late.
 
-## Bulk gives way
+## Bulk gives way, and backlogs get more
 
 In the full-size play bulk still ran at the rate at which it came: 400 MB/s, while 9,500 tablets were held. From 150 s on, the survivors had five cores to spare.
 On one node it took 9% of the process's CPU, against a share of 6%, and the kernel's work for its bytes is in no share. So a bulk download now does not begin, for up to 45 s, while tablets are held or edits are a second late.
-A test in virtual time shows the order. **Its gain has not been measured.**
+
+What was late in that play was the uploads of the back office and of returning tablets. From 100 to 150 s their slots were full, and up to 2,400 waited to be passed on. A room with a queue leaves no core idle, so they had their quarter and no more.
+They now get half while the room holds only ordinary tablets. Live tablets that come over still go first, and a node without a queue is as it was.
+
+Tests in virtual time show both orders. **Neither gain had been measured when they were written,** and the half is a guess.
 
 ## What stands in the way
 
-- **Backlogs wait longer than reconnects.** From 100 to 150 s the batch slots were full, and up to 2,400 uploads waited to be passed on. They have a quarter of the CPU by estimate, whatever their age, yet live tablets wait for them under the same mark. Ordering both by age would break [the mark for returning tablets](priority.md).
+- **A dispatch waits in the same slots as the backlogs,** if its back office has over eight requests under way. And at most 13 large uploads a second pass a node of four cores once each takes 2.5 s.
 - **Ordinary tablets' builds** were 6.5% of that node's CPU, three times bulk's. Those that have queued could take a longer tail, as bulk does. That trades CPU for bytes, and was not tried.
 - **Dead live replies.** After a silent drop the old reply stays until TCP gives up, which in the simulator is never: the nodes had 223,000 for 150,000 tablets at the end. `TCP_USER_TIMEOUT` would end them on a real network.
 - A tablet that has been held sends no probe for two minutes, so it notices a silent drop after 5 s.

@@ -14,6 +14,10 @@ import (
 // shares are the parts of the process's CPU time that the lower classes get however busy it is. A storm's returning tablets need about a tenth at its peak.
 var shares = [...]float64{Backlog: 1.0 / 4, Bulk: 1.0 / 16}
 
+// endlessShare is the backlogs' while interactive work has a queue of its own, and so leaves no core idle for as long as that lasts.
+// Live devices wait for a backlog's edits as they do for a reconnect's. With a quarter, those waited nearly twice as long (journal/holding.md).
+const endlessShare = 1.0 / 2
+
 const (
 	// The shares are also of leastCores, so that they do not stand still where other processes leave this one no core.
 	leastCores = 1.0 / 32
@@ -23,6 +27,9 @@ const (
 
 // Scheduler gives one node's slices their turns.
 type Scheduler struct {
+	// Endless, if set before the first use, reports whether interactive work has such a queue. It must not block.
+	Endless func() bool
+
 	cores int
 	spent func() time.Duration // the CPU time that the shares are of
 	idle  func() bool          // waits for a moment, and reports whether a core then has nothing else to do
@@ -153,6 +160,10 @@ func (s *Scheduler) startLocked(class Class, now time.Duration) {
 	first := q.waiting[0]
 	q.waiting[0], q.waiting = nil, q.waiting[1:]
 	saved := min(max(now-q.due, 0), credit*time.Duration(s.cores))
-	q.due = now - saved + time.Duration(float64(first.cost)/shares[class])
+	share := shares[class]
+	if class == Backlog && s.Endless != nil && s.Endless() {
+		share = endlessShare
+	}
+	q.due = now - saved + time.Duration(float64(first.cost)/share)
 	close(first.turn)
 }

@@ -151,3 +151,19 @@ func TestTurnsGoToTheOldestWork(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogsGetHalfBesideAnEndlessQueue(t *testing.T) {
+	for endless, want := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			s, began := modelled(new(atomic.Bool)), time.Now()
+			s.Endless = func() bool { return endless }
+			for range 1000 {
+				_ = Yield(s.With(t.Context(), Backlog), 10*time.Millisecond) // the context outlasts it
+			}
+			if took := time.Since(began); (took - want).Abs() > time.Second {
+				t.Errorf("ten seconds of work took %v, not %v", took, want)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -23,6 +24,7 @@ type waitingRoom struct {
 	size      int
 	held      []*heldDevice // by since
 	draining  bool
+	ordinary  atomic.Bool // see HoldsOnlyOrdinary
 	lastEntry time.Time
 	lastHeld  time.Time // when a device last had to wait for longer than its first notice
 	letIn     retries   // for its rate
@@ -56,6 +58,9 @@ func (c *Control) Holding() bool {
 	since := clock.Since(c.room.lastHeld)
 	return since < time.Second || since <= wire.HoldPeriod && len(c.room.held) > 0
 }
+
+// HoldsOnlyOrdinary reports whether the room has a queue, and nobody in it with a head start. It takes no lock.
+func (c *Control) HoldsOnlyOrdinary() bool { return c.room.ordinary.Load() }
 
 // SetWaitsElsewhere tells of the other nodes'. A device is sent on if it would wait much longer here.
 func (c *Control) SetWaitsElsewhere(waits Waits) {
@@ -209,6 +214,7 @@ func (c *Control) drainRoom(serving func() bool) {
 		c.retries.held = len(r.held)
 		more = len(r.held) > 0
 		r.draining = more
+		r.ordinary.Store(more && !r.held[0].urgent)
 		c.mu.Unlock()
 	}
 }

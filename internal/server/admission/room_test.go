@@ -128,7 +128,7 @@ func TestANodeIsHoldingForAsLongAsItsBacklogLasts(t *testing.T) {
 		node := newModel(100)
 		for at, want := range map[time.Duration]bool{100 * time.Millisecond: false, 5 * time.Second: true, 17 * time.Second: true, 22 * time.Second: false} {
 			time.AfterFunc(at, func() {
-				if node.Holding() != want {
+				if node.Holding() != want || node.HoldsOnlyOrdinary() != want {
 					t.Errorf("after %v, holding is not %v", at, want)
 				}
 			})

@@ -96,6 +96,7 @@ func New(config Config) *Router {
 	r := &Router{cluster: config.Cluster, host: config.Host, transport: config.Transport, store: config.Store, leader: config.Leader, budgets: config.Budgets, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
 	r.Scheduler = priority.NewScheduler()
 	// Twice the cores, since a plan also waits for the disk and for others' builds.
+	r.Scheduler.Endless = r.budgets.HoldsOnlyOrdinary
 	r.bulkPlans = priority.NewTurns(2 * r.store.Parallelism())
 	// Compactions for other devices may use half the cores, so that those who only catch up never wait behind them.
 	r.builds = semaphore.NewWeighted(int64(max(r.store.Parallelism()/2, 1)))
