@@ -5,13 +5,18 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // link stands between the apps and every node, as a radio does.
 type link struct {
 	addresses []string
+	rate      atomic.Int64 // bytes a second, over all connections and both directions; 0 is no limit
+	busy      sync.Mutex
 
 	mu          sync.Mutex
 	left        int64 // bytes until it drops; it is down at 0
@@ -91,7 +96,26 @@ type metered struct {
 	to   net.Conn
 }
 
-func (m metered) Write(data []byte) (int, error) {
+func (m metered) Write(data []byte) (written int, _ error) {
+	const packet = 1400
+	rate := m.rate.Load()
+	if rate == 0 {
+		return m.pass(data)
+	}
+	for piece := range slices.Chunk(data, packet) {
+		m.busy.Lock()
+		time.Sleep(time.Duration(len(piece)) * time.Second / time.Duration(rate))
+		m.busy.Unlock()
+		n, err := m.pass(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (m metered) pass(data []byte) (int, error) {
 	m.mu.Lock()
 	passed := min(int64(len(data)), m.left)
 	m.left -= passed
