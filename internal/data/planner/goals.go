@@ -182,14 +182,14 @@ func (p *Plan) earlierSnapshotPart(g *store.Group, goal record.Version) (*part, 
 			return nil, err
 		}
 		if part != nil {
-			return p.withSnapshot(part, snapshot)
+			return p.withSnapshot(g, part, snapshot)
 		}
 	}
 	snapshot, err := p.compact(g, goal, 0)
 	if err != nil {
 		return nil, err
 	}
-	return p.withSnapshot(p.headPart(g), snapshot)
+	return p.withSnapshot(g, p.headPart(g), snapshot)
 }
 
 // withoutSnapshot is for a goal that no snapshot leads to. Unless the log will do, it gives the goal up, and the plan is made again.

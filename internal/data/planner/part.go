@@ -318,11 +318,11 @@ func (p *Plan) snapshotPart(g *store.Group) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.withSnapshot(part, snapshot)
+	return p.withSnapshot(g, part, snapshot)
 }
 
-func (p *Plan) withSnapshot(part *part, snapshot *store.Snapshot) (_ *part, err error) {
-	part.snapshot, err = p.offer(part.group, snapshot)
+func (p *Plan) withSnapshot(g *store.Group, part *part, snapshot *store.Snapshot) (_ *part, err error) {
+	part.snapshot, err = p.offer(g, snapshot)
 	if err != nil {
 		return nil, err
 	}
