@@ -50,6 +50,9 @@ func (t *tx) asSaved(name device.RecordName) (row copied) {
 	}) {
 		return row // the waiting edits bring a record of their own
 	}
+	if !slices.ContainsFunc(h.rows, func(e *editRow) bool { return !e.saved || e.origin != "" }) {
+		return row // with no edit on it, it would pass for a row of the servers'
+	}
 	v := h.overlay(nil).views[name.Region]
 	r := editing{whole: v.start}
 	for _, e := range v.laid {
