@@ -49,7 +49,10 @@ Tablets that met no drop and had no large edit took 0.94 times their need before
 
 ## What is left
 
-- **Two of 240 tablets miss the mark of 10 s,** by the seconds until a side reply has glimpsed their second region: 5 s for one, and 14 s for the other, whose link dropped first. That region gains 2.6 s of the link each second.
+- **Two of 240 tablets miss the mark of 10 s.** One's link dropped before a side reply had glimpsed its second region, which so got its goals 14 s late, and gains 2.6 s of the link each second.
+  The other has five large edits, and took 0.8 MB for their groups. Those include its own values, which a real store has the node leave out and the simulator's does not. How much that is was not measured.
+- **Previews** would end the first. Before an answer of over 256 kB, the node sends the goals of the later tables that it holds itself. In one run that tablet went from 21 s to none, and the p99 to 19.4 s, with 874 MB served.
+  That takes a new kind of frame and a second plan of each table for every bulk tablet, which has not been played in a storm. It is `bench/experiments/preview-goals.patch`, without its generated code.
 - A reply lists at most 12 kB of goals, which is 200 to 800 groups. The others get theirs from later replies.
 - A new tablet's later tables are not glimpsed. They come as snapshots, which hardly grow.
 - A trim by hand removes the snapshots that goals lead from. So does a pause of 20 s for a snapshot of up to 64 kB, or of ten minutes for a larger one, if the group has been compacted since. That group then goes to its head.

@@ -61,6 +61,9 @@ Most apps have one main table, and a change to it waited for the whole download.
 | A group that an import leaves alone | 50.5 | 0.5 | |
 | The group that comes last | 50.5 | 4.1 | 13.8 |
 
+In Chromium on the same link, `BenchmarkUrgentOrder` took 0.3 to 0.6 s for a group that had come. The last group took 3.3 to 4.0 s in five runs, of which its 119 kB need 2.4 s.
+So both miss "no more than the group's own download" by 1 to 1.5 s, for the new connection and what was in flight. A link with delay adds three round trips.
+
 If the side reply has skipped nothing, the whole table stands at its last round, and is complete without another request.
 Asking again is paid from a second sixteenth of the bytes. It is left out if over a quarter of the groups to come have changed, or the node took 5 s to answer, so that a storm's tablets do not queue twice.
 
