@@ -60,7 +60,7 @@ type Config struct {
 	// NoDetours leaves a cut link cut. Tests of the layers above use it to keep two nodes apart.
 	NoDetours bool
 	Logger    *slog.Logger
-	// IdleStreams, if set, lowers the number of unused stream connections that are kept.
+	// IdleStreams, if set, lowers the number of stream connections that are kept though long unused.
 	IdleStreams int
 }
 

@@ -165,6 +165,7 @@ func (t *Transport) runPulses() {
 				continue
 			}
 			s.keepalive(late)
+			s.closeSurplus(now)
 			if s.slow.Load() && !wasSlow && s.via == 0 && !t.cfg.NoDetours {
 				t.wg.Go(func() { s.link.tryDetour(s.ctx) }) // it takes this session's place
 			}

@@ -27,7 +27,7 @@ type session struct {
 	lastCall uint64
 	waiting  map[uint64]chan frame
 	running  map[uint64]context.CancelFunc
-	idle     []*conn // stream connections
+	idle     []idleConn // for streams, the longest unused first
 }
 
 func newSession(l *link, c *conn) *session {

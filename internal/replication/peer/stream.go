@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,14 +9,7 @@ import (
 	"sync"
 )
 
-const (
-	// A node keeps this many idle stream connections, shared out among its peers, but between these bounds for each.
-	// They and the peers' own take files from the node's reserve.
-	idleStreamsInAll = 512
-	minIdleStreams   = 4
-	maxIdleStreams   = 64
-	maxDataFrame     = 256 << 10
-)
+const maxDataFrame = 256 << 10
 
 var errAbandoned = errors.New("the stream was closed before its end")
 
@@ -86,31 +78,6 @@ func (r localReader) Close() error {
 	return r.PipeReader.Close()
 }
 
-func (s *session) idleStream() *conn {
-	s.state.Lock()
-	defer s.state.Unlock()
-	if len(s.idle) == 0 {
-		return nil
-	}
-	c := s.idle[len(s.idle)-1]
-	s.idle = slices.Delete(s.idle, len(s.idle)-1, len(s.idle))
-	return c
-}
-
-func (s *session) keepIdle(c *conn) bool {
-	t := s.link.t
-	t.mu.RLock()
-	limit := min(max(min(cmp.Or(t.cfg.IdleStreams, idleStreamsInAll), idleStreamsInAll)/len(t.links), minIdleStreams), maxIdleStreams)
-	t.mu.RUnlock()
-	s.state.Lock()
-	defer s.state.Unlock()
-	if len(s.idle) >= limit {
-		return false
-	}
-	s.idle = append(s.idle, c)
-	return true
-}
-
 type streamReader struct {
 	ctx      context.Context
 	session  *session
@@ -170,7 +137,9 @@ func (r *streamReader) fail(err error) error {
 // release gives the connection back if the stream was read to its end, and closes it otherwise.
 func (r *streamReader) release(finished bool) {
 	r.released.Do(func() {
-		if !r.unwatch() || !finished || !r.session.keepIdle(r.conn) {
+		if r.unwatch() && finished {
+			r.session.keepIdle(r.conn)
+		} else {
 			r.conn.close(errAbandoned)
 		}
 	})
