@@ -40,9 +40,11 @@ func (c *crowd) start() {
 
 func (c *crowd) work() {
 	for {
-		request := make([]byte, 64<<10)
+		request := make([]byte, 8<<10)
 		c.garbage.Store(&request)
-		sha512.Sum512(request)
+		for range 8 {
+			sha512.Sum512(request)
+		}
 		c.turns.Add(1)
 		switch rand.N(5) {
 		case 0:
