@@ -65,6 +65,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Placement](placement.md) | Who moves replicas, and by what load? |
 | [Usual leaders](usual-leaders.md) | How does a tablet find its leader after hours away? |
 | [Steady leaders](steady-leaders.md) | Why did overload move leaders and cause elections? |
+| [Can Raft go first?](raft-goes-first.md) | What does a commit wait for on a saturated node? |
 | *[One slow machine](slow-machine.md)* | What work can leave it? Reads no longer do |
 | [Large clusters](large-clusters.md) | What is uneven on many nodes? |
 | [Access](access.md) | How do users differ from devices, and what survives a restore? |

@@ -44,6 +44,12 @@ The gates' wait would not do for that: a node that has lost its tablets has a sh
 
 The floor is about 2 s: five messages and three fsyncs in a row.
 
+**At full size,** one play with these changes and others had 39 elections, all for the lost site. From 100 s until the queue had gone, each survivor led 11 to 14 shards, and 5 were handed over.
+Two nodes said that their disks were slow, and their machines' own counts of stalls agree.
+
+Once the overload was over, leaders still followed CPU: five nodes led under four shards each for two minutes, while they read 0.5 to 1.0 and the others 0.3 to 0.7. Some of those machines were slower.
+A guess at the rest is the collector, which takes all cores for a second, and so renewed a penalty every time. In the model such bursts moved 162 leaders in three minutes. A shortage without a queue now counts only after 2 s, and they move none.
+
 **The cost.** If the first voter in line does not stand, a starved shard waits 0.6 s for the next, and not 0.12. A leader that is cut off steps down 0.3 s later than before, or 2.7 s if it is starved. Its reads fail as soon as they did.
 A starved node notices a slow disk only if writes take over 0.7 s.
 

@@ -72,3 +72,19 @@ func TestLeadersReturnToTheirUsualNodesOnceAllAreSaturated(t *testing.T) {
 		t.Errorf("they lead %d and %d shards", s.leads(1), s.leads(2))
 	}
 }
+
+func TestTheCollectorsBurstsMoveNoLeader(t *testing.T) {
+	const every, lasts = 15 * time.Second, 1500 * time.Millisecond
+	s := newStorm(10, 0.5)
+	s.pace = busyEvery + busyPeriod
+	began := s.now
+	s.shake = func(id peer.NodeID, r *report) bool {
+		if (s.now.Sub(began)+time.Duration(id)*time.Second)%every < lasts && id <= 5 {
+			r.Busy = 0.85
+		}
+		return true
+	}
+	if moved := s.play(3 * time.Minute); moved > 0 {
+		t.Errorf("%d leaders moved", moved)
+	}
+}

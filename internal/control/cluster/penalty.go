@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ const (
 	penaltyFall = 0.08
 	// penaltyKept is for how many probations after a shortage none is taken off.
 	penaltyKept = 3
+	// A shortage without a queue counts once it has lasted leastShortage. Each run of the collector takes all cores for less than that.
+	leastShortage = 2 * time.Second
 )
 
 type cpuPressure int
@@ -92,6 +95,9 @@ func pressureOf(busy, mean float64) cpuPressure {
 type penalty struct {
 	share     float64
 	keepUntil time.Time
+	// shortSince is when the present shortage was first seen, and owed what it would have added before it came to count.
+	shortSince time.Time
+	owed       float64
 }
 
 func (b penalty) adjusted(s cpuPressure, pace float64, now time.Time, elapsed, probation time.Duration) penalty {
@@ -99,9 +105,15 @@ func (b penalty) adjusted(s cpuPressure, pace float64, now time.Time, elapsed, p
 	if s == swamped {
 		seconds *= swampedFactor
 	}
+	if s < short {
+		b.shortSince, b.owed = time.Time{}, 0
+	}
 	switch {
 	case s >= short:
-		b.share, b.keepUntil = min(b.share+pace*penaltyRise*seconds, mostPenalty), now.Add(penaltyKept*probation)
+		b.shortSince, b.owed = cmp.Or(b.shortSince, now), b.owed+pace*penaltyRise*seconds
+		if s == swamped || now.Sub(b.shortSince) >= leastShortage {
+			b.share, b.owed, b.keepUntil = min(b.share+b.owed, mostPenalty), 0, now.Add(penaltyKept*probation)
+		}
 	case s == needed:
 		b.share = max(min(b.share, fullPenalty)-penaltyRise*seconds, 0)
 	case s == likeAll: // the usual leaders take least CPU in all
