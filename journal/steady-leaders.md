@@ -70,3 +70,16 @@ None of the three has been played at full size.
 
 **Open: snapshots between sites crawl on an idle cluster,** at 2 to 3 MB/s for a node, over links of 1 Gbit/s. The pacer backs off whenever pings are 5 ms and a quarter late.
 A guess is that they wait for the one core that a quiet node keeps to, while it restores or compacts. Its rate is not exported, so measure that first.
+
+## Restarts
+
+`rolling-restart` at scale 0.004, with a fifth of its records and all ten servers on one core of a crowded machine, once each. The machine's other load differed.
+
+| Spinning processes on that core | Elections before | After |
+|--:|--:|--:|
+| 0 | 0 | |
+| 6 | 1 | |
+| 10 | 78 | 14 |
+
+In the last run two nodes had not handed over every shard after 5 s, and stopped. A hand-over that failed used to be tried again only after 5 s, and is now at once. Since that run, a node also goes on trying for 10 s more.
+That run also had two digest repairs and a tablet that ended behind, with the tablets of an earlier build. They were not traced.

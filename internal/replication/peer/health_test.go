@@ -91,7 +91,7 @@ func TestALinkThatIsLateBecauseEitherEndIsOverloadedIsNotSlow(t *testing.T) {
 				network.Distance(2, time.Duration(delay)*100*time.Millisecond)
 				time.Sleep(time.Second)
 			}
-			if slow := !nodes[0].SlowAt(2).IsZero(); slow != (overloaded == 0) {
+			if slow := !nodes[0].SlowAt(2).IsZero() || !nodes[1].SlowAt(1).IsZero(); slow != (overloaded == 0) {
 				t.Errorf("with node %d overloaded, the link is slow: %v", overloaded, slow)
 			}
 		})

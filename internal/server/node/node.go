@@ -35,6 +35,8 @@ import (
 
 const (
 	handOverTimeout = 5 * time.Second
+	// lateHandOverTimeout follows that, beside the tablets' hand-over. Among nodes that are short of CPU, a shard may need several tries.
+	lateHandOverTimeout = 10 * time.Second
 	// requestGrace is how long requests may run on after a stop begins. A tablet cut off then resumes elsewhere.
 	requestGrace = 2 * time.Second
 	stopTimeout  = 30 * time.Second
@@ -257,12 +259,19 @@ func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error
 
 func (n *Node) handOver(ctx context.Context, front *front) {
 	n.Logger.Info("handing over leadership")
-	brief, cancel := context.WithTimeout(ctx, handOverTimeout)
-	defer cancel()
-	if err := n.Cluster.HandOver(brief); err != nil {
-		n.Logger.Warn("could not hand over every shard", "error", err)
+	handOverShards := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return n.Cluster.HandOver(ctx)
 	}
 	var finished sync.WaitGroup
+	if handOverShards(handOverTimeout) != nil {
+		finished.Go(func() {
+			if err := handOverShards(lateHandOverTimeout); err != nil {
+				n.Logger.Warn("could not hand over every shard", "error", err)
+			}
+		})
+	}
 	finished.Go(func() { front.finish(requestGrace) })
 	n.handOverTablets(ctx)
 	finished.Wait()
