@@ -91,7 +91,7 @@ func (o overlay) knownIn(e *editRow) []string {
 func (o overlay) reunite() map[int64]string {
 	regions := map[int64]string{}
 	for i, k := range o.kindred {
-		if slices.ContainsFunc(k.regions, func(region string) bool { return o.showsAll(o.views[region], k.edits) }) {
+		if o.haveLeft(k.edits) || slices.ContainsFunc(k.regions, func(region string) bool { return o.showsAll(o.views[region], k.edits) }) {
 			continue
 		}
 		common, latest := o.commonRow(k), o.latest(k.regions)
@@ -106,6 +106,12 @@ func (o overlay) reunite() map[int64]string {
 		}
 	}
 	return regions
+}
+
+// haveLeft reports whether all of these edits were saved before their record left their regions. The edit that told of that has then
+// settled or failed, so no row has to stand in for the new one.
+func (o overlay) haveLeft(edits []*editRow) bool {
+	return !slices.ContainsFunc(edits, func(e *editRow) bool { return !e.saved || !o.views[e.Region].left.Holds(e.epoch, e.position) })
 }
 
 // commonRow returns a view in which all of a record's waiting edits have known it: the one that the last lies on, or else the latest.

@@ -27,7 +27,7 @@ func (o overlay) viewOf(e *editRow) *view {
 	}
 	if e.saved { // only a copy from before the move or a restore can have its record elsewhere
 		first = o.views[e.Region]
-		if second.standsInFor(e) {
+		if second.standsInFor(e) && second.exists() {
 			return second
 		}
 		if len(second.copies) == 0 || second.copies[0].group.Epoch >= e.epoch {
