@@ -124,6 +124,26 @@ func TestEditOfALostRecordDoesNotReachAStrangerThatMovesAfterTheRestore(t *testi
 	}
 }
 
+func TestEditOfALostRecordReachesOneThatTheOfficeHasCreatedSinceOnlyByReview(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	restore := site.BackUp()
+	officeCreates(site, "north")
+	tablet := func() *app { return newApp(t, configFor(site, "ana"), north).sync().apply(addHours(1)) }
+	tablets := []*app{tablet(), tablet().sync()}
+	idle := newApp(t, configFor(site, "ana"), north).sync()
+	site = restore()
+	officeCreates(site, "north")
+	for _, a := range tablets {
+		a.returnsTo(site, "ana").wantParked(`{"hours":1}`)
+	}
+	wantHours(t, site, "10")
+	// This one keeps its group, which still matches, and has then seen the new record.
+	idle.returnsTo(site, "ana").apply(addHours(100)).sync().wantProblems()
+	reviewByForce(t, site, 2)
+	wantHours(t, site, "112")
+}
+
 func TestEditOfARecordFromBetweenTwoRestoresDoesNotReachOneThatHasMovedInALaterBackup(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)

@@ -70,7 +70,7 @@ func TestAReviewFollowsTheRecordThatAnotherTabletHasCreatedAgain(t *testing.T) {
 	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().wantReviewedInTheSouth(site)
 }
 
-func TestAReviewFollowsAMoveThatIsOfferedAgainOnARecordThatTheOfficeHasPutAgain(t *testing.T) {
+func TestAReviewFollowsAReviewedMoveOfARecordThatTheOfficeHasPutAgain(t *testing.T) {
 	t.Parallel()
 	site, create := devicetest.NewSite(t, 1), devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "10")
 	restore := site.BackUp()
@@ -79,7 +79,8 @@ func TestAReviewFollowsAMoveThatIsOfferedAgainOnARecordThatTheOfficeHasPutAgain(
 	ana := newApp(t, configFor(site, "ana"), north).sync().apply(client.Move(seventeen, "south")).sync()
 	site = restore()
 	site.Write("north", create)
-	ana.as(only(site, "ana")).sync()
+	ana.as(only(site, "ana")).sync().wantParked("null")
+	reviewByForce(t, site, 1)
 	ben.as(only(site, "ben")).sync().wantReviewedInTheSouth(site)
 }
 

@@ -32,14 +32,18 @@ func TestAFileThatHasTakenInAnAddDoesNotDoubleItAfterARestore(t *testing.T) {
 	imports(restored, "18", "stock", "100")
 	ana = ana.as(only(restored, "ana")).sync()
 	lost := []string{`conflict kept_server {"hours":8,"parts":1} {"hours":8}`, `conflict kept_server {"log":1} {"log":1}`}
+	// The backup lacks the other record, so the office has to say that it is the same.
+	lost = append(lost, `parked outcome_unknown {"stock":-3} null`, `parked outcome_unknown {"stock":-4} null`)
 	ana.wantProblems(lost...)
 	ana.want(seventeen, `problem p {"hours":11,"log":[1],"parts":6}`)
-	ana.want(stocked, `synced p {"stock":93}`)
+	ana.want(stocked, `problem p {"stock":100}`)
+	reviewByForce(t, restored, 2)
+	ana.sync().want(stocked, `problem p {"stock":93}`)
 
 	// No file can hold an add that is sent for the first time, whatever its writer saw.
 	restored.Write("north", devicetest.Edit(pb.Edit_ADD, "order", "18", "", "stock", "-10"))
 	ana.apply(client.Add(stocked, client.Fields{"stock": -1})).sync().wantProblems(lost...)
-	ana.want(stocked, `synced p {"stock":82}`)
+	ana.want(stocked, `problem p {"stock":82}`)
 }
 
 func TestNoWayOfSettingATotalDoublesAnAddAfterARestore(t *testing.T) {

@@ -73,7 +73,7 @@ Fourteen runs do not show that the untrue refusal and the doubled append, each s
 
 ## What is left
 
-- A record that the office creates again in place stands in for the lost one. That is how the office repeats its writes.
+- A record that the office created again in place used to stand in for the lost one. [Its edits are now parked](bugs/untraced-stories.md#a-new-record-after-a-restore), so a repeated import costs a review for each call on its new records.
 - A tablet is told of a table's last 1,024 ids that have passed to another record by a move, and keeps 2,048. If it missed one, and a restore brought the earlier holder back, its edit reached that one (*restore-forgets-reused-ids*).
   Now a list that is over three quarters full, or the tablet's own bound, leaves an entry that stands for any id. A restore then parks every edit of that table from that epoch which the backup lacks, even if the backup is newer than the gap: a restored shard does not know the position of its backup.
 - After two restores the server cannot tell which history the second backup is from, unless it has an upload of the tablet from between them. So it parks the edits from that time of any record that others have moved in.

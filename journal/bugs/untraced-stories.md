@@ -96,14 +96,14 @@ At d97795aa, 29 of the open seeds from before the forms still failed. 23 were sh
 | 8104580 | A pending move took its record from a later row, and so hid a create that waited on the earlier one | It takes the row that has waiting edits |
 | 8033347, 8130733 | A pending record was misshown, and a call waited. Neither was read | They pass with the fixes above |
 
-One of the other 18 is [a wrong answer](#a-new-record-after-a-restore). The rest lose no value and show no wrong one, by a model's reading of their stories.
+One of the other 18 was [a wrong answer](#a-new-record-after-a-restore), which is fixed. The rest lose no value and show no wrong one, by a model's reading of their stories.
 
 | Seeds | What happens | Why nothing is lost or wrong |
 |---|---|---|
 | 1302655, 9112711, 8136444 | A put behind a failed edit meets `overwrote` | It applies, and the conflict holds the other value |
 | 8130398, 8138243, 8144637, 8146886, 9202923, 9205294 | A call is `aborted`, `deleted` or `repeated` needlessly, in all but one on a clone | It is a problem with its content |
 | 8109332 | A clone's call waits for another user | It stays queued and in view |
-| 8013005 | A clone's aborted call is not listed for the office. The cause was not traced | It is a problem on the tablet |
+| 8013005 | A clone's aborted call is not listed for the office | [It has been parked since](#an-aborted-call-that-the-office-lacks) |
 | 9016622 | An append meets no `removed`, since it was sent beside the tablet's own put that was to remove the field | Its author had seen the old list go. The office's removal stands, and the item is saved |
 | 7000548 | A delete applies, where the model wants `changed` | Its record was made by the tablet's own create, which its author saw |
 | 9009079 | The model wants an add on a namesake | The server has each of the 22 calls where it was made, or it has failed |
@@ -118,8 +118,35 @@ For 9016622, the append was given the claim of its first draft. That changed not
 
 ### A new record after a restore
 
-Seed 9100169. A restore loses a record's arrival in a region, and the office then creates one with that id there. A tablet's edit of the first applies to the second.
+Seed 9100169. A restore loses a record's arrival in a region, and the office then creates one with that id there. A tablet's edit of the first applied to the second.
 
-The server takes that for the office repeating a lost write, which is why a restore holds the tablets until it has. Nothing tells a repeated create from an id that is used anew. The model allows it too, and objects to this seed only because its record had left the region once before.
+The server took that for the office repeating a lost write. Nothing tells a repeated create from an id that is used anew: the backup has no trace of the lost record, and the tablet sends no identity for it.
 
-**What is left to try.** In `decide/lostsight.go`, park whenever `created > e.SeenIn`. The promises allow that, and tablets' own creates are not affected. But every edit of a record that an import has brought since the backup would then go to the office, to be applied by force. It was not tried.
+**Fix.** `decide/lostsight.go` parks a call whenever its record has been created in a later epoch than the call saw it in, also within the call's own batch. A create that a tablet offers again is known to be the lost one, and parks nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Park only if the edit's record had moved in, as in this seed | The office can as well give a lost create's id to another record, such as the next number of a series that the restore has set back |
+| Compare the new record with the values that the edit's author saw | Two new orders may be equal in the fields that an edit names, and a repeated import may have newer values |
+| Exempt imports, whose ids come from a file | The system that wrote the file may have been set back too |
+| **Park** | Chosen. The office applies the call by force, and it counts once |
+
+**Cost.** Each call on a record that the office has made since the backup, and made again, needs a review. With a continuous backup those are the records of 90 s. Two tests had demanded that such calls apply by themselves.
+The stories' model still allows either outcome where the record has never moved, so tests in `client` and `decide` hold the rule.
+
+### An aborted call that the office lacks
+
+Seed 8013005, shrunk to 11 steps. One copy of a store aborts a call behind another user's failed move, and keeps it to hand in. Its stand-in then finds that the other copy has used the upload's number, and so may have saved the call.
+The store turns the problem into a parked one, with its content, and drops the hand-in, as the manual says of such calls. `TestAbortedCallIsParkedOnceAnotherCopyMayHaveSavedIt` demands that turn.
+
+Nothing is lost. Played with a line that prints each change of a problem, the seed ends with that call listed as `parked`, `sequence_reused`.
+It still fails, because the model reads a problem's code only once, and so holds on to `aborted`. The model was not changed.
+
+### Two more reads between moves
+
+An independent tester (a model) found these with stories of one record, many moves and cut syncs. Each has a story.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A row that its record had left showed again, beside the new one | The edit that joined the two regions had settled. An earlier saved one then showed on no row, and `reunite` brought the old row back for it | Saved edits that have all left with their record need no row |
+| A saved edit was missing between three of the tablet's own moves | It was laid on the row that stood in for a later edit, though a move had emptied that row at its turn | A row stands in only while it has a record |

@@ -47,6 +47,7 @@ type editing struct {
 	imprints     map[imprintName][]byte    // that it has written
 	tombstones   map[record.Table][]string // likewise, their ids
 	newcomers    []newcomer
+	createdAnew  map[imprintName]bool // since a restore
 	refused      refusedDraft
 	repeats      map[repeat]bool // that it has stored
 

@@ -54,7 +54,7 @@ func (r *run) lostSightOf(e *pb.Edit) (bool, error) {
 		where = store.Location{Exists: t.records[e.Id].Exists(), MovedTo: t.records[e.Id].movedTo}
 	}
 	switch {
-	case r.moves.arrived[imprintName{name, e.Id}]:
+	case r.moves.arrived[imprintName{name, e.Id}], r.createdAnew[imprintName{name, e.Id}]:
 		return true, nil
 	case slices.Contains(r.tombstones[name], e.Id):
 		return false, nil
@@ -62,7 +62,7 @@ func (r *run) lostSightOf(e *pb.Edit) (bool, error) {
 		return where != store.Location{} && max(created, 1) != e.SeenIn, nil
 	case where == store.Location{}:
 		return !store.EndedSince(end, e), nil
-	case created > e.SeenIn && (end.Position != 0 || arrival.Position != 0): // it has replaced another, or has moved in
+	case created > e.SeenIn: // nothing tells a lost create that has been repeated from an id that has been given to another record
 		return true, nil
 	case created < e.SeenIn && arrival.Position > end.Position && arrival.Mover != r.u.machine(): // a tablet makes its own moves again
 		if may, err := r.mayLackEpoch(e.SeenIn); may || err != nil { // then that epoch may have lacked the move

@@ -29,6 +29,7 @@ func (r *run) noteCreated(table record.Table, e *pb.Edit) {
 	again := e.SeenIn == 0 && (r.u.Reviewed || r.keepsWork(r.u) && r.u.fromTablet() && (e.Sent != nil || r.call.GetId() == 0))
 	if !again && r.leader.restored() {
 		r.Entry.SetCreated(table, e.Id, r.leader.Epoch())
+		put(&r.createdAnew, imprintName{table, e.Id}, true)
 	}
 }
 

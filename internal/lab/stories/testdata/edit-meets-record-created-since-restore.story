@@ -5,4 +5,4 @@ office move x B
 sync
 restore 1
 append x log=v10
-office create B/x # trigger
+office create B/x
