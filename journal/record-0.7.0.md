@@ -117,7 +117,7 @@ One run held only once the checker knew that a restored cluster finishes a revie
 
 **Reducing a record by hand did not work:** about ten stories that copied its steps passed. Random stories of one record did, with many moves, and syncs that are cut at their first receipt or table.
 Six of 300 failed at once, the shortest in four steps, where the usual stories seldom move one record three times. After the fixes, 3 of 500 failed.
-Those that are left are the open bug `restless-record-misshown`. In the three recorded runs the tablet had two rows of one record, and pending moves of it. No story has exactly that.
+Two of those are [fixed too](bugs/untraced-stories.md#two-more-reads-between-moves). Those that are left are the open bug `restless-record-misshown`. In the three recorded runs the tablet had two rows of one record, and pending moves of it. No story has exactly that.
 
 ## Other checks
 

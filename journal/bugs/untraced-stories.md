@@ -150,3 +150,6 @@ An independent tester (a model) found these with stories of one record, many mov
 |---|---|---|
 | A row that its record had left showed again, beside the new one | The edit that joined the two regions had settled. An earlier saved one then showed on no row, and `reunite` brought the old row back for it | Saved edits that have all left with their record need no row |
 | A saved edit was missing between three of the tablet's own moves | It was laid on the row that stood in for a later edit, though a move had emptied that row at its turn | A row stands in only while it has a record |
+
+Of 300 fresh stories of that kind with the tablet's own moves, two then failed, and of 300 with two users and kills, none. Both lack a waiting edit in the middle of a sync, and are now stories of `restless-record-misshown`.
+In both the tablet's own move meets another's, and `kindred` gives up on any history with an own move.
