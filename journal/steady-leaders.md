@@ -79,7 +79,7 @@ A guess is that they wait for the one core that a quiet node keeps to, while it 
 |--:|--:|--:|
 | 0 | 0 | |
 | 6 | 1 | |
-| 10 | 78 | 14 |
+| 10 | 78 | 14, and with the longer wait 2 |
 
-In the last run two nodes had not handed over every shard after 5 s, and stopped. A hand-over that failed used to be tried again only after 5 s, and is now at once. Since that run, a node also goes on trying for 10 s more.
-That run also had two digest repairs and a tablet that ended behind, with the tablets of an earlier build. They were not traced.
+In the run with 14, two nodes had not handed over every shard after 5 s, and stopped. A hand-over that failed used to be tried again only after 5 s, and is now at once. A node also goes on trying for 10 s more.
+That run also had two digest repairs and a tablet that ended behind, with the tablets of an earlier build. They were not traced, and did not recur in the next.
