@@ -37,6 +37,8 @@ For a late receipt, the tablet raises the groups in which its copy has the edite
 | Glimpses of later tables; a merge is no crossing | 26.0 | 6.3 | 0.95 | 0.94 | 897 |
 | No second try of a busy table on the side; [changes overtake their table](urgent-first.md#the-table-that-is-downloading) | 21.4 | 6.3 | 0.94 | 0.94 | 893 |
 
+Each row is one run. On a seed that no tuning had used (`--seed 8`), old and new side by side, the p99s went from 106.4 and 18.7 s to 23.7 and 6.5, and the bytes from 1.39 and 1.13 to 0.94 and 0.89. Four of 240 tablets were over 10 s. That build had other changes to the nodes too.
+
 Tablets that met no drop and had no large edit took 0.94 times their need before, so that is the floor here.
 
 ## Wrong guesses
@@ -49,7 +51,7 @@ Tablets that met no drop and had no large edit took 0.94 times their need before
 
 ## What is left
 
-- **Two of 240 tablets miss the mark of 10 s.** One's link dropped before a side reply had glimpsed its second region, which so got its goals 14 s late, and gains 2.6 s of the link each second.
+- **Two of 240 tablets miss the mark of 10 s** on the first seed. One's link dropped before a side reply had glimpsed its second region, which so got its goals 14 s late, and gains 2.6 s of the link each second.
   The other has five large edits, and took 0.8 MB for their groups. Those include its own values, which a real store has the node leave out and the simulator's does not. How much that is was not measured.
 - **Previews** would end the first. Before an answer of over 256 kB, the node sends the goals of the later tables that it holds itself. In one run that tablet went from 21 s to none, and the p99 to 19.4 s, with 874 MB served.
   That takes a new kind of frame and a second plan of each table for every bulk tablet, which has not been played in a storm. It is `bench/experiments/preview-goals.patch`, without its generated code.
