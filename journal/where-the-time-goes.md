@@ -160,3 +160,7 @@ One server, whose machine lost half of its time to other tenants, was late with 
 ## The fourth question
 
 Was it the machines? And what do a waiting room, paused live replies and steady leaders gain? One preparation of `storm-day` is played twice on servers with four real cores: with d97795aa, and with those changes.
+
+## The fifth question
+
+Does `connected-day` pass on two new seeds, and what does `storm-day` wait for once bulk downloads are put off? The three runs share one cluster, and each has a seed that no tuning has used.
