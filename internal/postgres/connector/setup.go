@@ -45,7 +45,12 @@ func (c *Connector) Resync(ctx context.Context, operator *admin.Client) (Copied,
 	return c.setUp(ctx, operator, true)
 }
 
-func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bool) (Copied, error) {
+func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bool) (_ Copied, err error) {
+	defer func() {
+		if err != nil && ctx.Err() != nil { // pgx closes an interrupted connection, and a later step may report only that
+			err = context.Cause(ctx)
+		}
+	}()
 	s, err := c.connect(ctx)
 	if err != nil {
 		return Copied{}, err
