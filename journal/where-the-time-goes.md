@@ -161,6 +161,53 @@ One server, whose machine lost half of its time to other tenants, was late with 
 
 Was it the machines? And what do a waiting room, paused live replies and steady leaders gain? One preparation of `storm-day` is played twice on servers with four real cores: with d97795aa, and with those changes.
 
+## Its answer: it was the design, and the storm now ends
+
+Two plays of one preparation on seed 1, for 196 core-hours. No tablet kept a SQLite copy. The second had a [waiting room](holding.md), paused live replies, steadier leaders and cheaper live passes, as branches merged on d21e4f36.
+It was also pinned to other cores, since the first play's carried the machine's interrupts. So about a tenth of its gain is CPU, and the plays do not give each change's own.
+
+| | 5: d97795aa | 6: with the changes |
+|---|--:|--:|
+| Cores that the six survivors got in all, from 90 to 120 s | 16.3 | 17.7 |
+| Failed tablets | 6,632 | **0** |
+| Regions not checked in full, and broken promises | 1, and 0 | 0, and 0 |
+| Ordinary reconnects, p99 of the worst minute (mark: 15 s) | Failed | 28 s |
+| Live changes and dispatches (15 s) | 174 and 160 s | 49 and 52 s |
+| Live tablets' calls (15 s) | 95 s | 9.9 s |
+| Bulk (120 s) | 200 s | 34 s |
+| The worst calm minute (2 s) | 41 s | 1.3 s |
+| New connections from 60 to 300 s | 1,317,000 | 447,000 |
+| Elections | 110 | 32 |
+| The servers' CPU over the run, s | 8,750 | 6,700 |
+
+More cores on the machine changed nothing by themselves: **a wrong guess.** In play 5 the site's return was a second storm, since its replicas needed whole snapshots, and 266 fetches of them failed.
+
+### The table for play 6
+
+The limits are as above. The survivors' work did not fit between 81 and 140 s, so what counts is which of it went first.
+
+| Those that began from 60 to 120 s | Half, s | 90% | 99% | The last |
+|---|--:|--:|--:|--:|
+| Ordinary tablets: the wait | 2.4 | 18 | 24 | 52 |
+| The server's time for the receipt, once let in | 1.1 | 3.3 | 6.2 | 15 |
+| The wait of those that came from 60 to 70 s, with ten servers | 0.45 | 2.0 | 5.3 | 52 |
+| New tablets: the wait | 2.5 | 16 | 21 | 34 |
+| Returning tablets: edits acknowledged | 10 | 27 | 44 | 70 |
+| Live tablets: a change's wait | 4.3 | 23 | 48 | 85 |
+| A call's wait | 1.3 | 3.4 | 6.5 | 12 |
+| Those that lost their server from 85 to 90 s: until they are live again | 2.3 | 6.3 | 11 | 21 |
+
+| One survivor's CPU from 84 to 125 s, with what each part calls | % |
+|---|--:|
+| Finding records, and deciding | 19 |
+| Planning replies, of which 8 is building snapshots | 14 |
+| Sending them | 8 |
+| Handshakes | 9 |
+| The collector | 7 |
+
+**Why the last were last.** They stood in the waiting room while bulk downloads ran: the nodes sent 17,000 to 19,000 snapshots a second, and new tablets were current as soon as ordinary ones, though they may take eight times as long.
+Live tablets got a notice within 3.2 s, so delivery was not what changes waited for. By reading, they waited to be uploaded: the places for large commits were full from 75 to 150 s, and a dispatch shares its request with the back office's other writes.
+
 ## The fifth question
 
 Does `connected-day` pass on two new seeds, and what does `storm-day` wait for once bulk downloads are put off? The three runs share one cluster, and each has a seed that no tuning has used.
