@@ -71,6 +71,7 @@ func (l *liveReply) takeQueue() (q outgoing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q, l.queue = l.queue, outgoing{}
+	q.due = q.due || len(q.deliveries) > 0 // a pause leaves them without
 	return q
 }
 

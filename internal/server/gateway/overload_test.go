@@ -206,3 +206,20 @@ func TestAFirstDownloadGivesWayToHeldTabletsButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestUpdatesThatAPauseHasKeptBackGoBeforeTheRoundThatEndsIt(t *testing.T) {
+	withFleet(t, localcluster.Options{Shards: 2}, func(f *fleet) {
+		for range 30 {
+			f.goLive(0, "small", "large")
+		}
+		time.Sleep(5 * time.Second)
+		f.lapse(0, 2*time.Second)
+		small := f.write("small")
+		time.Sleep(500 * time.Millisecond)
+		must(f.office.Do("large", []*pb.Edit{{Type: "order", Id: "a", Fields: []*pb.Field{{Name: "photo", Value: random(100_000), Kind: pb.Field_BYTES}}}}))
+		time.Sleep(3 * time.Second)
+		if n := f.count(func(t *tablet) bool { return t.positions["small"] < small }); n > 0 {
+			f.Errorf("%d tablets lack the update", n)
+		}
+	})
+}
