@@ -156,7 +156,7 @@ func (m *message) read(encoded []byte, repeated protowire.Number, each func([]by
 const (
 	infoRange, infoStart, infoParents, infoChildren, infoCreated = 1, 2, 3, 4, 5
 	rangeLow, rangeHigh                                          = 1, 2
-	stateSnapshots, stateTrimmed, stateSwept                     = 1, 2, 3
+	stateSnapshots, stateTrimmed, stateSwept, stateRedacted      = 1, 2, 3, 4
 
 	snapshotVersion, snapshotSum, snapshotRawBytes, snapshotFirstKeys, snapshotSizes = 1, 2, 3, 4, 5
 	snapshotReplaced, snapshotLogBytes, snapshotLastKey, snapshotModel               = 6, 7, 8, 9
@@ -203,6 +203,7 @@ func (r *catalogRoom) decodeLocalState(value []byte) (*localState, error) {
 		return r.decodeSnapshot(s, encoded)
 	})
 	all.trimmed, all.swept = record.Version(state[stateTrimmed].number), record.Version(state[stateSwept].number)
+	all.redacted = record.Version(state[stateRedacted].number)
 	return &all.localState, err
 }
 

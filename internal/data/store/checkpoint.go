@@ -46,6 +46,8 @@ func (s *Shard) loadState() error {
 	s.noPurges.Store(false)
 	s.emptyPrefixes = nil
 	s.noTrimOverdue.Store(false)
+	s.noRedactions.Store(false)
+	s.noRedactionOverdue.Store(false)
 	s.forgetUnsavedLocked()
 	return err
 }

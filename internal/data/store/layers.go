@@ -128,7 +128,7 @@ func (s *Shard) stackLayers(t *Table, g *Group, snapshot *Snapshot, version reco
 		}
 	}
 	l.log = new(netLog)
-	if g.Closed() && from < version {
+	if g.Closed() && from < version && from >= g.redacted {
 		l.log = s.store.closed.share(stretchKey{at, t.incarnation, from, version})
 	}
 	l.log.read.Do(func() { l.log.fill(s, t, g, from, version) })

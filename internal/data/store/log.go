@@ -108,9 +108,16 @@ func (l Log) UsedModels() (ids []uint32) {
 	return slices.Compact(ids)
 }
 
-// Log returns g's versions after from, up to to. It fails with ErrGone if they have been deleted,
+// Log returns g's versions after from, up to to. It fails with ErrGone if they have been deleted or redacted,
 // and with ErrLogTooLong if they are more than limit bytes.
-func (s *Shard) Log(t *Table, g *Group, from, to record.Version, limit uint64) (log Log, err error) {
+func (s *Shard) Log(t *Table, g *Group, from, to record.Version, limit uint64) (Log, error) {
+	if from < min(g.redacted, to) {
+		return Log{}, ErrGone
+	}
+	return s.storedLog(t, g, from, to, limit)
+}
+
+func (s *Shard) storedLog(t *Table, g *Group, from, to record.Version, limit uint64) (log Log, err error) {
 	if from == to {
 		return log, nil
 	}
@@ -130,9 +137,9 @@ func (s *Shard) Log(t *Table, g *Group, from, to record.Version, limit uint64) (
 }
 
 // Versions visits the updates of each of g's versions after from, up to to, in order. visit may keep them.
-// It fails with ErrGone if some have been deleted.
+// It fails with ErrGone if some have been deleted. Those up to g.Trimmed may lack erased values.
 func (s *Shard) Versions(t *Table, g *Group, from, to record.Version, visit func([]record.Update) error) error {
-	log, err := s.Log(t, g, from, to, math.MaxUint64)
+	log, err := s.storedLog(t, g, from, to, math.MaxUint64)
 	if err != nil {
 		return err
 	}

@@ -199,7 +199,7 @@ func (s *Shard) oldestInLog(t *Table) (oldest uint32, uncoded bool, _ error) {
 		if from >= g.Version {
 			continue
 		}
-		log, err := s.Log(t, g, from, from+1, math.MaxUint64)
+		log, err := s.storedLog(t, g, from, from+1, math.MaxUint64)
 		if err != nil {
 			return 0, false, err
 		}

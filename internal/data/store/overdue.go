@@ -33,11 +33,11 @@ func (s *Shard) reportedTrim() (horizon record.Position, _ error) {
 	return horizon, err
 }
 
-// CheckTrims fails with ErrGone while this replica has yet to carry out a trim that has been reported as done.
+// CheckTrims fails with ErrGone while this replica has yet to carry out a trim or a redaction that has been reported as done.
 // Call it before handing out a group's log or snapshots.
 func (s *Shard) CheckTrims() error {
-	if s.noTrimOverdue.Load() {
-		return nil
+	if err := s.CheckRedactions(); err != nil || s.noTrimOverdue.Load() {
+		return err
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()

@@ -129,7 +129,9 @@ func (s *Shard) readPage(t *Table, number uint64) ([]byte, error) {
 	for err == nil {
 		if at != (extent{}) {
 			s.Metrics().logBytesRead.Add(float64(at.size))
-			if runs, err := s.store.segments.get(nil, at); !errors.Is(err, ErrGone) {
+			if runs, err := s.store.segments.get(nil, at); s.outdated(t) {
+				return nil, ErrGone
+			} else if !errors.Is(err, ErrGone) {
 				return runs, err
 			}
 		}

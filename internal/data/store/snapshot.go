@@ -75,15 +75,16 @@ type localState struct {
 	snapshots []*Snapshot // oldest first
 	trimmed   record.Version
 	swept     record.Version
+	redacted  record.Version // see redact.go
 }
 
 var noLocalState = &localState{}
 
 // Trimmed returns the version up to which the log is no longer offered to tablets.
-func (h *localState) Trimmed() record.Version { return h.trimmed }
+func (h *localState) Trimmed() record.Version { return max(h.trimmed, h.redacted) }
 
 func (h *localState) encode() ([]byte, error) {
-	stored := &pb.LocalState{Trimmed: uint64(h.trimmed), Swept: uint64(h.swept)}
+	stored := &pb.LocalState{Trimmed: uint64(h.trimmed), Swept: uint64(h.swept), Redacted: uint64(h.redacted)}
 	for _, s := range h.snapshots {
 		p := &pb.LocalState_Snapshot{
 			Version: uint64(s.Version), Sum: s.Sum, RawBytes: s.RawBytes, LogBytes: s.LogBytes, LastKey: s.keys[s.lastKeyAt():], ReplacedMs: s.replaced,

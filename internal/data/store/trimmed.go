@@ -67,7 +67,8 @@ func (s *Shard) Erased(name record.Table) (done, due *pb.Erased, err error) {
 		return nil, nil, err
 	}
 	models := t.NewestModel() - uint32(len(t.models))
-	done, due = &pb.Erased{Position: s.trimmedTo.Load(), Models: models}, &pb.Erased{Models: models}
+	redacted := s.redactedTo.Load()
+	done, due = &pb.Erased{Position: s.trimmedTo.Load(), Models: models, Redacted: redacted}, &pb.Erased{Models: models, Redacted: redacted}
 	_, err = s.store.get(s.rowKey(trimmedTableRows).table(name), func(value []byte) error {
 		due.Position, _ = binary.Uvarint(value)
 		return nil

@@ -177,7 +177,8 @@ func (c *Cache) popular(key string) bool {
 
 // current reports whether the reply is of the table as it was checked, or of a later one, and holds nothing that has been trimmed.
 func (k *cachedReply) current(checked tableVersion) bool {
-	if len(k.parts) > 0 && (k.erased.GetPosition() < checked.erased.GetPosition() || k.erased.GetModels() < checked.erased.GetModels()) {
+	if len(k.parts) > 0 && (k.erased.GetPosition() < checked.erased.GetPosition() || k.erased.GetModels() < checked.erased.GetModels() ||
+		k.erased.GetRedacted() < checked.erased.GetRedacted()) {
 		return false
 	}
 	return !k.oversize && (k.etag == checked.etag || k.start != nil && k.position >= checked.position)
