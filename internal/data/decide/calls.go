@@ -8,6 +8,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/erasure"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -186,7 +187,7 @@ func (r *run) commit(since savepoint, call int) {
 // keeps reports whether a conflict is stored. One is not if its values wait elsewhere, from where they could be applied a second time:
 // with a call's writer, who may follow a record that has moved, or on the list of refused calls.
 func (r *run) keeps(c *pb.Conflict) bool {
-	return (c.Code != record.ConflictMoved || len(r.u.calls) == 0) && (!r.u.Reviewed || !record.Aborts(c.Code))
+	return c.Code != erasure.Code && (c.Code != record.ConflictMoved || len(r.u.calls) == 0) && (!r.u.Reviewed || !record.Aborts(c.Code))
 }
 
 func (r *run) sliceIsFull() bool { return r.held > sliceEffectBytes || r.work > sliceWorkBytes }

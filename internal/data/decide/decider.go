@@ -16,6 +16,7 @@ import (
 	"github.com/grouplog/grouplog/internal/base/priority"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/erasure"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
@@ -46,6 +47,8 @@ type Leader struct {
 	ArrivalsNoted func() bool
 	// Epoch returns the cluster's epoch. It may be nil.
 	Epoch func() uint64
+	// Erasures returns all that the operator has ordered. It may be nil.
+	Erasures func() *erasure.Set
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.
 	SettingsCurrent func() bool
 	// Now returns the time to stamp entries with.

@@ -65,6 +65,7 @@ type Upload struct {
 	astray map[follower]bool       // see SendBack
 	trails map[recordName][]string // see NoteTrail
 	unmet  map[int]bool            // see findUnmet
+	erased map[int]bool            // the edits that have lost erased values, and so are no longer as decoded
 
 	listedMarks map[uint64]bool // see listedByCopy
 
@@ -142,7 +143,7 @@ func newUpload(s *pb.Submission, edits []*pb.Edit, calls []*pb.Call) *Upload {
 // whole returns an edit with its fields and preconditions, which u.edits may lack. A prepared put's fields are in its body.
 func (u *Upload) whole(i int) *pb.Edit {
 	e := u.edits[i]
-	if u.decoded == nil || len(u.prepared[i].body) > 0 && len(e.Require) == 0 {
+	if u.decoded == nil || u.erased[i] || len(u.prepared[i].body) > 0 && len(e.Require) == 0 {
 		return e
 	}
 	whole := u.decoded.Whole(i)

@@ -43,6 +43,9 @@ type touch struct {
 // apply evaluates one edit, and changes its record's draft. If the edit fails it returns why, and nothing has changed.
 func (r *run) apply(i int) (failure record.Result, err error) {
 	e := r.u.edits[i]
+	if r.u.erased[i] {
+		r.tellErased(i)
+	}
 	if rejection := r.u.rejections[i]; r.repeated[i] || r.call.kept[i] || rejection == skipped {
 		return failure, nil
 	} else if rejection != nil {

@@ -29,6 +29,15 @@ const (
 	leastGain = 0.12
 )
 
+// auditing says whether a review looks for deleted text.
+type auditing int
+
+const (
+	noAudit auditing = iota
+	auditIfDue
+	auditNow // for an erasure
+)
+
 type reviewer struct {
 	reviewing longlock.Mutex // one table at a time
 
@@ -95,7 +104,7 @@ func (d *Decider) ReviewBusiest(ctx context.Context) (bool, error) {
 	if updates == 0 {
 		return false, nil
 	}
-	return true, d.reviewAgain(ctx, name, false)
+	return true, d.reviewAgain(ctx, name, noAudit)
 }
 
 // ReviewModels looks at every table, and audits those that are due. pause, if not nil, runs before each.
@@ -105,13 +114,13 @@ func (d *Decider) ReviewModels(ctx context.Context, pause func()) error {
 		if pause != nil {
 			pause()
 		}
-		err = d.reviewAgain(ctx, names[i], true)
+		err = d.reviewAgain(ctx, names[i], auditIfDue)
 	}
 	return err
 }
 
 // reviewAgain starts afresh if a compaction or a trim overtakes it.
-func (d *Decider) reviewAgain(ctx context.Context, name record.Table, audit bool) error {
+func (d *Decider) reviewAgain(ctx context.Context, name record.Table, audit auditing) error {
 	d.reviewer.reviewing.Lock()
 	defer d.reviewer.reviewing.Unlock()
 	err := store.ErrGone
@@ -121,7 +130,7 @@ func (d *Decider) reviewAgain(ctx context.Context, name record.Table, audit bool
 	return err
 }
 
-func (d *Decider) review(ctx context.Context, name record.Table, audit bool) error {
+func (d *Decider) review(ctx context.Context, name record.Table, audit auditing) error {
 	t, position, err := d.shard.Table(name)
 	if err != nil {
 		return err
@@ -130,8 +139,9 @@ func (d *Decider) review(ctx context.Context, name record.Table, audit bool) err
 	// The released dictionaries hold whole records, and go only once the table has a model.
 	replace := t.NewestModel() == 0 && t.HasDictionaries()
 	audited := false
-	if audit && t.NewestModel() > 0 && t.VersionSum() != review.Versions {
+	if audit != noAudit && t.NewestModel() > 0 && t.VersionSum() != review.Versions {
 		audited, err = d.shard.Trimmed(record.Position(review.Position))
+		audited = audited || audit == auditNow && err == nil
 		if audited {
 			replace, err = d.holdsDeletedText(t)
 		}

@@ -36,6 +36,9 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		}
 		from = w.progress(record.Sequence(u.Upload.Sequence))
 	}
+	if held, err := b.dropErased(u); held != nil || err != nil {
+		return held, err
+	}
 	if err := b.findUnmet(w, u); err != nil {
 		return nil, err
 	}

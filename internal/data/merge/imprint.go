@@ -209,3 +209,12 @@ func (p *Imprint) recall(left *Imprint) {
 	slices.SortFunc(columns, byName)
 	p.columns, p.forgot = columns, p.forgot || left.forgot
 }
+
+// Forget drops the fingerprints of some fields' values.
+func (p *Imprint) Forget(fields []string) {
+	for _, field := range fields {
+		name := xxhash.Sum64String(field)
+		p.columns = slices.DeleteFunc(p.columns, func(c column) bool { return c.name == name })
+		p.totals = slices.DeleteFunc(p.totals, func(t total) bool { return t.name == name })
+	}
+}
