@@ -128,7 +128,8 @@ func (g *Guard) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	g.showSignIn(w, err)
 }
 
-const auditedRequestBytes = 4 << 10
+// AuditedRequestBytes is how much of a request the audit log keeps.
+const AuditedRequestBytes = 4 << 10
 
 // recorder notes the start of a request's body as it is read, and the status of its answer.
 type recorder struct {
@@ -141,7 +142,7 @@ type recorder struct {
 
 func (r *recorder) Read(p []byte) (int, error) {
 	n, err := r.body.Read(p)
-	r.request.Write(p[:min(n, auditedRequestBytes-r.request.Len())])
+	r.request.Write(p[:min(n, AuditedRequestBytes-r.request.Len())])
 	return n, err
 }
 

@@ -13,7 +13,7 @@ var recorded = []string{
 	"tablets/publish", "tablets/admit", "tablets/review", "tablets/release", "tablets/origins", "tablets/min-version",
 	"backup/hold", "backup/pin", "backup/settings", "backup/release", "backup/stop", "backup/folders/note", "backup/folders/forget",
 	"groups/split", "groups/merge", "groups/advise", "groups/policy", "groups/pin", "groups/unpin",
-	"retention", "trim", "rules", "rules/remove", "conflict-policy", "previous-values",
+	"retention", "trim", "rules", "rules/remove", "conflict-policy", "previous-values", "erasures",
 }
 
 // redacted returns an entry without a body that may not be shown. It goes by the path alone, since a node that is starting,

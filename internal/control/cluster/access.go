@@ -84,6 +84,7 @@ func (c *Cluster) readAccess() (settings accessSettings, err error) {
 // adoptAccess hands the mirror's keys and revocations to the verifier, and its trust to the keyring.
 func (c *Cluster) adoptAccess(ctx context.Context) {
 	c.config.Keyring.Learn(c.sharedTrust())
+	c.adoptErasures()
 	settings, err := c.readAccess()
 	err = errors.Join(err, c.access.useProvider(ctx, settings.Provider, filepath.Join(c.config.Dir, "provider-keys.json")))
 	if err != nil {

@@ -27,7 +27,7 @@ type AccessState struct {
 	Cluster pki.Charter `json:"cluster"`
 	Index   uint64      `json:"index"` // of the meta shard
 	Time    time.Time   `json:"time"`
-	// Settings are the token keys, the identity provider, revocations and erase orders.
+	// Settings are the token keys, the identity provider, revocations, erase orders and erasures of records.
 	Settings map[string][]byte `json:"settings"`
 	// Generation is the latest that the node knew of, which every rotation of the CA or the operator credential raises.
 	Generation int `json:"generation"`
@@ -63,7 +63,7 @@ func ReadAccessState(path string) (*AccessState, error) {
 }
 
 func governsAccess(key string) bool {
-	return key == accessKey || key == BackupKey || strings.HasPrefix(key, revokedPrefix) || strings.HasPrefix(key, erasePrefix) || strings.HasPrefix(key, holderPrefix)
+	return key == accessKey || key == BackupKey || strings.HasPrefix(key, revokedPrefix) || strings.HasPrefix(key, erasePrefix) || strings.HasPrefix(key, holderPrefix) || isErasure(key)
 }
 
 func (u update) changesAccess() bool {

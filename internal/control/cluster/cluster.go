@@ -103,6 +103,7 @@ type Cluster struct {
 	access        access
 	met           sync.Map      // the ids of the peers that have been connected
 	accessChanges atomic.Uint64 // counts the pulls that changed who has access
+	erasures      atomic.Pointer[erasures]
 	askSightings  func(context.Context, []string) (map[string][]auth.Sighting, map[string]error)
 }
 

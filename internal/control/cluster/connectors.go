@@ -36,6 +36,8 @@ type ConnectorReport struct {
 	RequestLagSeconds float64 `json:"request_lag_seconds,omitzero"`
 	// Waits says what cannot go on and why, each as "requests: CAUSE" or the like.
 	Waits []string `json:"waits,omitempty"`
+	// ErasedThrough is the number up to which erasures have left the connector's tables.
+	ErasedThrough uint64 `json:"erased_through,omitzero"`
 }
 
 // ConnectorStatus is a database's last report.
@@ -63,7 +65,7 @@ func (c *Cluster) NoteConnector(ctx context.Context, report ConnectorReport) err
 
 func (r ConnectorReport) differs(last ConnectorReport) bool {
 	step := max(math.Abs(r.LagSeconds-last.LagSeconds), math.Abs(r.RequestLagSeconds-last.RequestLagSeconds), math.Abs(r.RowLagSeconds-last.RowLagSeconds))
-	return r.Type != last.Type || step > connectorLagStep.Seconds() || !slices.Equal(r.Waits, last.Waits)
+	return r.Type != last.Type || r.ErasedThrough != last.ErasedThrough || step > connectorLagStep.Seconds() || !slices.Equal(r.Waits, last.Waits)
 }
 
 func (c *Cluster) connectors() (all []ConnectorStatus) {

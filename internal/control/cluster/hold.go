@@ -38,15 +38,15 @@ func (c *Cluster) TabletsHeld() bool {
 // TabletsHeldIn is TabletsHeld for a cluster with these settings.
 func TabletsHeldIn(settings map[string][]byte) bool { return settings[holdKey] != nil }
 
-// CheckHold returns a retryable refusal if a sync with this grant has to wait for the office.
+// CheckHold returns a retryable refusal if a sync with this grant has to wait for the office, or for erasures.
 func (c *Cluster) CheckHold(grant *auth.Grant) error {
 	value, held := c.Get(holdKey)
 	if !held {
-		return nil
+		return c.CheckErased()
 	}
 	var h hold
 	if err := json.Unmarshal(value, &h); err != nil || slices.Contains(h.Admitted, grant.Device) {
-		return err
+		return cmp.Or(err, c.CheckErased())
 	}
 	refusal := wire.Refuse(wire.CodeUnavailable, "the cluster has been restored, and holds tablets off until the office has sent its writes again")
 	refusal.RetryAfterMS = heldRetryMS

@@ -28,6 +28,7 @@ func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Ge
 	maps.Copy(genesis.Settings, settings)
 	delete(genesis.Settings, viewKey)
 	delete(genesis.Settings, holdKey)
+	delete(genesis.Settings, erasuresKey)
 	delete(genesis.Settings, takeoverKey)
 	genesis.View.Published, genesis.View.OldDeletes = old.Published, hasOldDeletes(&old)
 	genesis.View.Format = max(old.Format, FormatOf040)
@@ -43,8 +44,9 @@ func ViewIn(settings map[string][]byte) (view placement.View, _ error) {
 }
 
 // ReplaceAccess takes the keys, the provider, the revocations and the erase orders from a later state than the backup's.
+// Its erasures join the backup's.
 func (g *Genesis) ReplaceAccess(state *AccessState) {
-	maps.DeleteFunc(g.Settings, func(key string, _ []byte) bool { return governsAccess(key) })
+	maps.DeleteFunc(g.Settings, func(key string, _ []byte) bool { return governsAccess(key) && !isErasure(key) })
 	maps.Copy(g.Settings, state.Settings)
 }
 

@@ -46,7 +46,7 @@ func (r *Remains) Withdrawals(before uint64, dir string) (map[string]string, err
 				continue
 			}
 			a := action{AuditEntry: e, route: strings.TrimPrefix(e.Action, routePrefix)}
-			if a.wanted() && e.Position.Epoch < before && (a.withdrawsDevices() || slices.Contains([]string{"keys/retire", "provider", keysRotated}, a.route)) {
+			if a.wanted() && e.Position.Epoch < before && (a.withdrawsDevices() || slices.Contains([]string{"keys/retire", "provider", "erasures", keysRotated}, a.route)) {
 				add(fmt.Sprintf("%s %s %.200q", e.Time.Format(time.RFC3339), a.route, e.Request), a.sum())
 			}
 		}

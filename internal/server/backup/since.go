@@ -366,6 +366,10 @@ func (c *Carried) replayRest(genesis *cluster.Genesis, actions []*action, backed
 			if same := a.Request != "" && strings.HasPrefix(provider, a.Request); a.wanted() && !a.reflected && !replaced && !same {
 				dropping = append(dropping, a.AuditEntry)
 			}
+		case "/admin/v1/"+a.route == cluster.ErasuresPath:
+			if a.wanted() && !genesis.AddErasures(a.Request, a.Time) && !a.reflected && !hasTwin(a, actions) {
+				c.Doubts = append(c.Doubts, fmt.Sprintf("the audit log holds only the start of an erasure at %s: order it again", a.Time.Format(time.RFC3339)))
+			}
 		case strings.HasPrefix(a.route, "devices/"), strings.HasPrefix(a.route, "keys/"), a.route == "tokens":
 		case strings.Contains(a.route, "backup/"), strings.Contains(a.route, "init/"):
 		case a.done() && a.Time.After(backedUp):

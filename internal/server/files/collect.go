@@ -78,6 +78,9 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 	expired := func(ms int64) bool { return ms < old }
 	unreferenced := func(hash, table string) (bool, error) { return noRows(local.Shard, referenceRows+hash+table) }
 	claimed := map[string]bool{}
+	if _, err := s.collectErased(ctx, local, s.cluster.Erasures().Through(), s.collectPeriod(settings)/2); err != nil { // late edits bring more
+		return err
+	}
 	if err := s.collectReferences(ctx, local, expired, claimed); err != nil {
 		return err
 	}
@@ -110,6 +113,11 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 		prune(ctx, local, senderRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
 		prune(ctx, local, verdictRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
 		prune(ctx, local, columnRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
+		prune(ctx, local, erasedRows, func(hash string) (bool, error) {
+			var erased pb.FileTime
+			found, err := local.Row(erasedRows+hash, &erased)
+			return found && expired(erased.TimeMs), err
+		}, nil),
 		prune(ctx, local, decide.DroppedRows, func(name string) (bool, error) {
 			var dropped pb.DroppedFiles
 			found, err := local.Row(decide.DroppedRows+name, &dropped)

@@ -54,6 +54,7 @@ type Service struct {
 	hailing     *chores
 	deciding    hashLocks
 	readers     readers
+	erasing     erasing
 	pulls       sync.Map // a semaphore for each source
 	stalls      sync.Map // by peer, when it last kept a reader waiting too long
 	repairPulls hashLocks
@@ -89,6 +90,7 @@ func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport
 	s.registerCatalog()
 	s.registerNodeCalls()
 	s.registerReaders()
+	s.erasing.op = route.OnLeader(router, "files.erase", s.answerErasing)
 	s.watchNodes()
 	return s, nil
 }
@@ -104,6 +106,9 @@ func (s *Service) Mount(public *http.ServeMux) {
 func (s *Service) authenticated(serve func(http.ResponseWriter, *http.Request, *auth.Grant) error) http.Handler {
 	verifier := s.cluster.Verifier()
 	run := func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.cluster.CheckErased(); err != nil {
+			return err
+		}
 		grant, err := gateway.Authenticate(verifier, r)
 		if err != nil && wire.RefusalFor(err).Code == wire.CodeEraseOrdered && r.Method == http.MethodPut {
 			token, _ := auth.Bearer(r.Header.Get("Authorization"))

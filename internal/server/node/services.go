@@ -12,6 +12,7 @@ import (
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/server/backup/shipper"
 	"github.com/grouplog/grouplog/internal/server/console"
+	"github.com/grouplog/grouplog/internal/server/erasures"
 	"github.com/grouplog/grouplog/internal/server/files"
 	"github.com/grouplog/grouplog/internal/server/gateway"
 	"github.com/grouplog/grouplog/internal/server/office"
@@ -57,6 +58,7 @@ func (s *services) start(n *Node) error {
 	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: leader, Budgets: n.Budgets, Memory: n.replyMemory(), NodeMemory: n.Memory, Metrics: n.Metrics})
 	leader.AtLeast, leader.SettingsCurrent = n.Cluster.AtLeast, n.Cluster.SettingsCurrent
 	leader.Epoch = func() uint64 { return n.Cluster.Charter().Epoch }
+	leader.Erasures = n.Cluster.Erasures
 	leader.OldDeletes = n.Cluster.HasOldDeletes
 	leader.Now, leader.Ago = n.Cluster.Now, n.Cluster.Ago
 	n.scaleCaches.Store(new(func(share float64) {
@@ -103,6 +105,10 @@ func (s *services) start(n *Node) error {
 		return policy.MaxAge
 	}
 	n.Go(untilStopped(attachments.Run))
+
+	eraser := erasures.New(router, n.Cluster, n.Host, s.store, attachments, trimmer)
+	trimmer.EntryLifetime = eraser.EntryLifetime
+	n.Go(untilStopped(eraser.Run))
 
 	book := rulebook.New(router, n.Cluster)
 	book.Mount(n.Operator)

@@ -105,7 +105,7 @@ func awaitMoves(ctx context.Context, shard *store.Shard, shows func(region, typ 
 func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string) bool, awaitSettlement func(record.Position) error) (shardFeed, error) {
 	counters := shard.Counters()
 	out := shardFeed{Position: counters.Position}
-	if err := q.checkHistory(shard, counters.Position); err != nil {
+	if err := cmp.Or(q.checkHistory(shard, counters.Position), shard.CheckRedactions()); err != nil {
 		return out, err
 	}
 	scanned, room := 0, cmp.Or(q.Bytes, pageBytes)

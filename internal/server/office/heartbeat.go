@@ -9,6 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/rulebook"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // ConnectorDevice is the device that the token of a connector to PostgreSQL must name.
@@ -32,6 +33,9 @@ type Health struct {
 	Rules       map[string]string `json:"rules,omitzero"`       // by type, the message of a connector's rule, which says whose that is
 	// TakesDetails says that every node reads all of a report's members.
 	TakesDetails bool `json:"takes_details,omitzero"`
+	// Erasures are those of rows that come after the report's number, up to ErasedThrough.
+	Erasures      []*pb.Erasure `json:"erasures,omitzero"`
+	ErasedThrough uint64        `json:"erased_through,omitzero"`
 }
 
 func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
@@ -60,6 +64,9 @@ func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
 	health, shards := Health{Epoch: s.epoch(), Shards: s.cluster.Charter().Shards, Testimony: testimony, Rehearsal: s.cluster.IsRehearsal()}, s.router.Shards()
 	health.Authorities, health.Rules = s.cluster.Identity().Authorities, rulebook.ConnectorMessages(s.cluster)
 	health.TakesDetails = s.cluster.AtLeast(7)
+	if beat.Report != nil {
+		health.tellErasures(s.cluster.Erasures().After(beat.Report.ErasedThrough))
+	}
 	_, failures := s.heads(ctx, shards)
 	for i, failure := range failures {
 		if failure != nil {
@@ -67,4 +74,14 @@ func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
 		}
 	}
 	return health, nil
+}
+
+func (h *Health) tellErasures(news []*pb.Erasure) {
+	const most = 10_000
+	for i := 0; i < len(news) && len(h.Erasures) < most; i++ {
+		h.ErasedThrough = news[i].Number
+		if news[i].Published {
+			h.Erasures = append(h.Erasures, news[i])
+		}
+	}
 }

@@ -135,6 +135,9 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.cluster.CheckErased(); err != nil {
+		return err
+	}
 	r.ticket, err = s.budgets.Admit(r.grant.Device)
 	if err != nil {
 		return err

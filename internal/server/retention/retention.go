@@ -53,6 +53,8 @@ type Service struct {
 	Period time.Duration
 	// Holds, if set before Run, says which of a shard's history is still needed, given how long it is overdue. The size limit overrides it.
 	Holds func(context.Context, *route.Local) (held func(position record.Position, overdue time.Duration) bool, err error)
+	// EntryLifetime, likewise, returns a shorter one for the Raft log than the policy's, or 0.
+	EntryLifetime func() time.Duration
 
 	router   *route.Router
 	cluster  *cluster.Cluster
@@ -66,7 +68,7 @@ type Service struct {
 
 // New returns a node's service. Call it before the transport starts.
 func New(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store.Store) *Service {
-	s := &Service{router: router, cluster: c, host: host, store: st}
+	s := &Service{router: router, cluster: c, host: host, store: st, EntryLifetime: func() time.Duration { return 0 }}
 	s.trim = route.OnLeader(router, "trim", func(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
 		return s.moveHorizon(ctx, local, call, call.All)
 	})
@@ -106,7 +108,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.every(ctx, min(sizePeriod, period), "could not trim logs, and will try again", func(policy Policy) error {
 		// Erasing a value has three steps, and each may take a third of the time: a trim, the deletion of the replaced snapshot, and an erasure pass.
 		s.store.SetLimits(store.Limits{ShardLogBytes: policy.ShardBytes, ErasePeriod: policy.EraseWithin / 3})
-		s.host.LimitEntryLifetime(policy.EraseWithin)
+		s.host.LimitEntryLifetime(cmp.Or(s.EntryLifetime(), policy.EraseWithin))
 		return s.eachLed(func(id replica.ShardID, local *route.Local) error {
 			written := local.Counters().LogBytes
 			if clock.Since(cmp.Or(last[id].at, started)) < min(period, policy.EraseWithin/8) && written-last[id].logBytes < policy.ShardBytes/8 {
