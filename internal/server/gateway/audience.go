@@ -11,7 +11,8 @@ type subscription struct {
 	reply  *liveReply
 	feed   *feed
 	number uint32
-	size   int32 // of its request
+	size   int32  // of its request
+	table  uint32 // its tableSum
 
 	// The feed's mutex guards these.
 	place    int32 // among the members

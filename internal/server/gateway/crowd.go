@@ -128,6 +128,7 @@ func (g *Gateway) Run(ctx context.Context) {
 
 // checkRoster has the device connect again soon, if it must learn of a change.
 func (l *liveReply) checkRoster(now roster) {
+	l.checkErasures(now.erased)
 	if !l.told.servesFor(now) && !l.renewing.Swap(true) {
 		spread := max(renewalSpread, time.Duration(l.crowd.size())*time.Second/time.Duration(movesPerCore*cores.All))
 		time.AfterFunc(rand.N(spread), func() { l.end(errRosterChanged) })

@@ -22,10 +22,11 @@ type roster struct {
 	generation int    // of the keys
 	requests   uint64 // changes with the types that PostgreSQL owns
 	minVersion string // of the app
+	erased     uint64 // the number of the last erasure
 }
 
 func rosterOf(c *cluster.Cluster) roster {
-	return roster{c.View(), c.Identity().Generation, sumOf(rulebook.RequestsOf(c)), c.MinAppVersion()}
+	return roster{c.View(), c.Identity().Generation, sumOf(rulebook.RequestsOf(c)), c.MinAppVersion(), c.Erasures().Through()}
 }
 
 func sumOf(requests rulebook.Requests) uint64 {
@@ -38,6 +39,7 @@ func sumOf(requests rulebook.Requests) uint64 {
 // servesFor reports whether a device that was told this can wait for its next request to learn of another.
 // While it knows most of the nodes, it finds one whenever most are up. The operator may withdraw a published address at any time.
 func (r roster) servesFor(now roster) bool {
+	r.erased = now.erased // see checkErasures
 	if r.view == now.view || r.generation != now.generation || r.requests != now.requests || r.minVersion != now.minVersion {
 		return r == now
 	}
@@ -76,7 +78,8 @@ func (s *session) hello() *pb.Hello {
 	// The roster covers the CAs too, by the count of changes to the keys, so that they are sent only after one.
 	identity, requests := s.cluster.Identity(), rulebook.RequestsOf(s.cluster)
 	hello.MinAppVersion = s.cluster.MinAppVersion()
-	s.told = roster{view, identity.Generation, sumOf(requests), hello.MinAppVersion}
+	s.told = roster{view, identity.Generation, sumOf(requests), hello.MinAppVersion, s.cluster.Erasures().Through()}
+	hello.Erasures = s.erasures()
 	if s.request.Capability > 0 { // an older library would keep the sum without the types, and not be told them after its upgrade
 		hello.Roster += s.told.requests
 	}

@@ -36,6 +36,8 @@ type liveReply struct {
 	heartbeatAt   time.Time   // when that is due; writing guards it
 	unserved      tableSet    // the tables that were refused when last asked for; likewise
 	counted       outcome     // among the recent results; likewise
+	erased        uint64      // the number up to which no erasure is in its tables; likewise
+	erasing       atomic.Bool // it is about to look for one
 	renewing      atomic.Bool // it is about to end, for a new roster
 	referred      atomic.Bool // it has been told of a better node
 	resuming      atomic.Bool // it has updates that wait for the end of a pause
@@ -98,7 +100,7 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 
 func (l *liveReply) newSubscription(n int) *subscription {
 	t := l.request.Tables[n]
-	return &subscription{reply: l, number: uint32(n), feed: l.crowd.feeds[l.router.ShardOf(t.Region)], size: int32(proto.Size(t))}
+	return &subscription{reply: l, number: uint32(n), feed: l.crowd.feeds[l.router.ShardOf(t.Region)], size: int32(proto.Size(t)), table: tableSum(t.Region, t.Type)}
 }
 
 // interrupt ends any wait for the link, but leaves time to say why.

@@ -88,6 +88,10 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 			located++
 			return
 		}
+		if number == 50 { // SyncRequest.erasures
+			wire.EachField(table, func(protowire.Number, []byte) { needs++ })
+			return
+		}
 		if number != 2 { // SyncRequest.tables
 			regions++
 			return
