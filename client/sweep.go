@@ -23,6 +23,9 @@ type sweep struct {
 
 // beginSweep chooses the files to look at, and returns the rest of the work.
 func (o *opening) beginSweep(ctx context.Context) (finish func() error, err error) {
+	if err := o.dropErasedFiles(ctx); err != nil {
+		return nil, err
+	}
 	var last, next sweep
 	if ended := o.swept.Load(); ended != nil {
 		last = *ended

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/format/erasure"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -232,6 +233,8 @@ func retryOf(p client.Problem, all []client.Problem) (ids []int64, edits []clien
 		return nil, nil, errors.New("this delete ends a move, and repeating it could lose a late edit: compare the two records, then delete the old one")
 	case p.Code == record.ConflictOverwrote:
 		return nil, nil, errors.New("all of this edit has applied: dismiss the problem, or put back the other writer's values with --restore")
+	case p.Code == erasure.Code && p.Kind == client.Conflict:
+		return nil, nil, errors.New("the rest of this edit has applied, and what has been erased is gone: dismiss the problem")
 	case p.Code == record.ConflictKeptServer:
 		return []int64{p.ID}, []client.Edit{lostEdit(p)}, nil
 	case p.Code == record.ConflictRemoved: // its place and its other fields have been decided

@@ -32,7 +32,7 @@ func (r *run) finish(ctx context.Context) error {
 	if err := cmp.Or(r.device.endOffers(), r.device.store.CaughtUp()); err != nil {
 		return err
 	}
-	if err := r.endRequests(); err != nil {
+	if err := cmp.Or(r.endRequests(), r.endErasures()); err != nil {
 		return err
 	}
 	r.device.cutModels, r.forked = 0, false

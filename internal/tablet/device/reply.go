@@ -163,6 +163,9 @@ func (x *reading) adopt(p *plan) (exchange.Request, error) {
 	if x.noteInterrupted() {
 		return exchange.Request{}, errSplit
 	}
+	if err := x.run.askErasures(p); err != nil {
+		return exchange.Request{}, err
+	}
 	return p.encode()
 }
 
@@ -188,6 +191,7 @@ func (x *reading) hello(h *pb.Hello) error {
 		return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the reply is from another epoch", Epoch: h.Epoch}
 	}
 	x.run.serverTime, x.run.heardAt = h.TimeS, time.Now()
+	x.run.hearErasures(h.Erasures)
 	if observe := x.run.device.config.Observer.Hello; observe != nil {
 		observe(h)
 	}

@@ -78,6 +78,8 @@ type run struct {
 	refusedBefore map[record.Table]error  // in a live run's earlier rounds
 	checkedWith   map[record.Table]string // the token; see unneeded.go
 
+	erasures erasures
+
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
 }
@@ -118,7 +120,7 @@ func (r *run) begin() (err error) {
 	r.device.renew.Store(false)
 	r.device.takeEdited()
 	r.forgetPositions()
-	r.sumsLoaded = false
+	r.sumsLoaded, r.erasures = false, erasures{}
 	maps.Copy(r.refusedBefore, r.refused)
 	r.began, r.refused, r.current = time.Now(), map[record.Table]error{}, false
 	r.own, err = r.device.store.BeginSync(r.began)
@@ -214,7 +216,7 @@ func (r *run) endIfDone(ctx context.Context) (bool, error) {
 	if err := r.finish(ctx); err != nil {
 		return true, err
 	}
-	if len(r.device.tables) < held && r.retryFullDisk() {
+	if len(r.device.tables) < held && r.retryFullDisk() || r.asksAgain() {
 		return false, nil
 	}
 	if r.live {

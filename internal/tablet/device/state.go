@@ -40,6 +40,7 @@ type Cluster struct {
 	Met   []MetEpoch      `json:",omitempty"` // oldest first
 
 	Authorities profile.Authorities `json:",omitempty"`
+	Erased      Erased              `json:",omitzero"`
 }
 
 // Need is the part of one table that the device wants.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/format/erasure"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -65,6 +66,10 @@ type Store interface {
 	NoteCounted(record.Table, []*pb.RepeatMarks) error
 	// NoteSuccessors keeps those of a TableStart for a restore.
 	NoteSuccessors(record.Table, []*pb.Successor) error
+	// TablesWithWork lists those that have edits or problems of any kind, each with whether an edit there has no answer yet.
+	TablesWithWork() (unanswered map[record.Table]bool, _ error)
+	// CarryOut takes erased values out of that work, and saves the cluster.
+	CarryOut(*erasure.Set, Cluster) error
 	// Strays lists the records with unanswered edits that have moved, or whose ids the copy has in other regions.
 	// With ahead it lists those that a download could make so: their edits are not being sent, and their type is needed elsewhere.
 	Strays(ahead bool) ([]Stray, error)

@@ -163,6 +163,10 @@ func (t *tx) void(e *editRow, escrow []byte) {
 	}
 	e.Edit.Edit, e.asked, e.outline = left, nil, nil
 	t.rewrite(e)
+	t.forgetPlace(e)
+}
+
+func (t *tx) forgetPlace(e *editRow) {
 	t.exec("UPDATE edits SET key = ? WHERE number = ?", record.MakeKey("", e.Id), e.number)
 }
 
