@@ -2,7 +2,7 @@
 
 CREATE TYPE pg_temp.submission AS (verdict_id text, id text, region text, author text, sender text, marker text, number bigint, made timestamptz,
   app_version text, after text[], edits text, fallbacks text, origins json, key text, code text, message text, slow boolean, turn bigint,
-  applied boolean, included boolean, must_apply boolean, came timestamptz, retried_by text);
+  applied boolean, included boolean, must_apply boolean, came timestamptz, retried_by text, erased boolean);
 
 -- screen returns a request with the code that refuses it, or as included, if it is not to go to the function.
 CREATE FUNCTION pg_temp.screen(r pg_temp.submission, plain boolean, known_from timestamptz) RETURNS pg_temp.submission LANGUAGE plpgsql AS $$
@@ -125,7 +125,8 @@ BEGIN
         edits := pg_temp.with_fallbacks(r);
       END IF;
       IF code IS NULL AND r.included IS NULL THEN
-        PERFORM :function(r.id, r.author, r.made, coalesce(r.app_version, ''), edits);
+        PERFORM :function(r.id, r.author, r.made, coalesce(r.app_version, ''),
+          CASE WHEN r.erased THEN jsonb_path_query_array(edits, '$[*] ? (@.op != "erased")') ELSE edits END);
         SET CONSTRAINTS ALL IMMEDIATE; -- at the commit, a deferred constraint would undo the verdict too
         -- What the function has set must reach neither the next request nor the statements below.
         RESET SESSION AUTHORIZATION;

@@ -91,7 +91,7 @@ func (f *follower) serve(ctx context.Context) (err error) {
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		defer stop()
-		requests.Go(func() { f.applyRequests(applying) })
+		requests.Go(func() { f.applyAndErase(applying) })
 		requests.Go(func() { f.expireRequests(applying) })
 	}
 	if down := f.health.Unavailable; len(down) > 0 {

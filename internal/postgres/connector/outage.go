@@ -73,8 +73,10 @@ func (s *session) watchCluster(ctx context.Context, database string) error {
 	report := cluster.ConnectorReport{ID: fmt.Sprint(s.state.Writer), Database: database, Type: s.state.Mapping.Published()[0]}
 	for last := s.health; ; {
 		s.metrics.fillIn(&report, last.TakesDetails)
+		report.ErasedThrough = s.erasures.through.Load()
 		now, err := s.beat(ctx, &report)
 		if err == nil {
+			s.hearErasures(now)
 			err = s.checkOwnership(now.Rules)
 		}
 		if stops(err) {

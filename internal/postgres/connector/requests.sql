@@ -56,7 +56,8 @@ CREATE TABLE grouplog.feed (
   forgotten  text,
   may_refuse boolean NOT NULL DEFAULT false,
   unvouched  boolean NOT NULL DEFAULT false,
-  known_from timestamptz
+  known_from timestamptz,
+  erased_through bigint NOT NULL DEFAULT 0 -- the number of the last erasure that has left these tables
 );
 ALTER TABLE grouplog.feed REPLICA IDENTITY FULL;
 INSERT INTO grouplog.feed VALUES ('');

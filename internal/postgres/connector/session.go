@@ -31,6 +31,7 @@ type session struct {
 	health    health
 	reached   atomic.Pointer[time.Time] // when the cluster last answered a heartbeat
 	witnessed cluster.Testimony
+	erasures  erasing
 	mayDefer  bool // see outage.go
 	afresh    bool // init or resync copies every type
 	*publisher

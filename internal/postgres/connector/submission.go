@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/grouplog/grouplog/internal/format/erasure"
 	"github.com/grouplog/grouplog/internal/format/request"
 )
 
@@ -34,6 +35,7 @@ type submission struct {
 	Code       string   `json:"code,omitempty"`
 	Message    string   `json:"message,omitempty"`
 	Slow       bool     `json:"slow,omitempty"`
+	Erased     bool     `json:"erased,omitempty"` // some of its edits have been
 	// Came is when the cluster took it. If only its record tells, it is when the connector read that.
 	Came time.Time `json:"came,omitzero"`
 	// These are for a request that the database has forgotten.
@@ -96,6 +98,9 @@ func readSubmission(region, id, author string, fields []byte) submission {
 			marker = o.Marker(r.Stream)
 		}
 		s.Origins = append(s.Origins, origin{request.VerdictID(s.Sender, o.Request), o.Edit, int64(part), o.Again, marker})
+	}
+	if strings.Contains(s.Edits, erasure.Op) {
+		s.noteErased()
 	}
 	s.conditional = len(request.Conditions(r.Edits)) > 0
 	var named []struct{ Type, ID string }
