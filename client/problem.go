@@ -14,7 +14,7 @@ type ProblemKind string
 // The kinds of problem.
 const (
 	// Conflict: someone else changed the record. After "overwrote" the edit has applied, and after "kept_server" and "removed"
-	// all of it but what is Lost. After "deleted", "moved" and "changed" none of its call has.
+	// all of it but what is Lost, and after "erased" all but what the operator has erased. After "deleted", "moved" and "changed" none of its call has.
 	Conflict ProblemKind = "conflict"
 	// Rejected: the edit did not apply, nor did the rest of its call. Code says why, such as "precondition_failed" or "forbidden".
 	// "aborted" means that another edit of the call failed, or an earlier one that it depends on.

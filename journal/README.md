@@ -18,6 +18,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Models](models.md) | How is each change coded once, and when is a model trained again? |
 | [Segments](segments.md) | Where do bytes lie, how is a record found, and how far is the floor? |
 | [Folds, memory and disk](memory.md) | What does a storm of snapshots cost? |
+| [Erasing a record](erase.md) | How does one record leave every copy, while the others keep their history? |
 | [An aged cluster](aging.md) | What grows over five weeks? |
 | [Cold caches](cold-caches.md) | Why is the same code twice as slow in a storm as in a loop, and what helps? |
 | [The data path](data-path.md) | What can deciding, planning and a bulk load do without, and what does a filter of keys cost? |

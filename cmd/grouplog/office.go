@@ -44,7 +44,7 @@ func officeCommand() *cobra.Command {
 		o.editCommand("put", "Create or replace a record"), o.editCommand("patch", "Set or remove some of a record's fields"), o.editCommand("delete", "Delete a record"),
 		o.attachCommand(), o.fetchCommand(),
 		o.moveCommand(), o.feedCommand(), o.consumerCommand(), o.previousCommand(), o.conflictsCommand(), o.conflictCommand(), o.resolveCommand(), o.policyCommand(),
-		o.refusedCommand(), o.retryRequestCommand(),
+		o.refusedCommand(), o.retryRequestCommand(), o.eraseCommand(), o.erasuresCommand(),
 	)
 	return cmd
 }

@@ -37,6 +37,7 @@
 //     The bytes depend only on the group, the version and the model, so a download can resume on any replica.
 //   - Trimming deletes the log below the horizon, once every live group is whole without it (trim.go).
 //   - A replaced snapshot stays, with the log after it, while tablets may be resuming it (retain.go).
+//   - Redaction rewrites the log and the history without the values of an erasure (redact.go).
 //
 // [Store.Run] does these in the background (maintain.go). One group has one compaction or trim at a time, and a compaction up to a
 // group's newest version checks the records against the digest that the leader computed.

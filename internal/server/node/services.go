@@ -107,6 +107,7 @@ func (s *services) start(n *Node) error {
 	n.Go(untilStopped(attachments.Run))
 
 	eraser := erasures.New(router, n.Cluster, n.Host, s.store, attachments, trimmer)
+	eraser.Mount(n.Operator)
 	trimmer.EntryLifetime = eraser.EntryLifetime
 	n.Go(untilStopped(eraser.Run))
 

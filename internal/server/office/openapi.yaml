@@ -677,7 +677,7 @@ components:
         region: {type: string}
         type: {type: string}
         record: {type: string}
-        code: {type: string, enum: [overwrote, kept_server, removed, deleted, moved, changed]}
+        code: {type: string, enum: [overwrote, kept_server, removed, deleted, moved, changed, erased]}
         op: *op
         writer: {type: string, description: The device whose edit met the conflict. After overwrote that edit won.}
         loser_unknown: {type: boolean, description: A search by writer includes this conflict because the log no longer tells whose values lost.}
