@@ -7,6 +7,7 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/filesearch"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
 const twoTablets = `$ for n in one two; do grouplog token issue $n --read '*/*' --write '*/*' --out $n.json; done
@@ -106,4 +107,29 @@ $ grouplog office list north order; (grouplog office feed --cursor oldest; group
 `)
 		})
 	}
+}
+
+// The old cluster's folder is gone, so only the backup's later points tell of the erasure.
+func TestARestoreToAMomentBeforeAnErasureErasesAgain(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	shell.Run(`$ await() { until grouplog backup verify chain | grep -q ": $1 records"; do sleep 0.2; done; }; grouplog backup start "$PWD/chain" --every 1s > /dev/null 2>&1
+$ for id in 1 2; do grouplog office put north order $id '{"phone":"617-555-000'$id'"}'; done > /dev/null; await 2; date -u +%FT%T.%NZ > moment
+$ grouplog office erase north order 1 > /dev/null
+`)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	shell.Run(`$ mv grouplog-cluster/backup-key.json . && mv grouplog-cluster gone; grouplog backup verify chain --key backup-key.json --at "$(cat moment)"
+...: 2 records ...
+$ grouplog restore chain ` + shell.Member(0).Address + "/" + shell.Member(0).PeerAddress + ` --keys-only --dir restored --key backup-key.json --at "$(cat moment)"
+...Restoring backup ...
+`)
+	serveIn(t, shell, "restored/nodes/n1.json", "new")
+	shell.Run(`$ grouplog restore chain --dir restored
+...Formed cluster ...
+$ export GROUPLOG_PROFILE=restored/operator.json; (grouplog office list north order; grouplog office feed --cursor oldest) | grep -o '617-555-000.' | sort -u
+617-555-0002
+`)
 }
