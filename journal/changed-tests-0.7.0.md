@@ -123,4 +123,7 @@ An independent tester (a model) read these.
 | A move behind a dropped link, with goals | As strict. The old case stays for replies without goals, and the new one demands an exact state first. Regrouping at every drop gains the case of a bug that was open |
 | An update that is cut from a union's | The same seed, comparison and bounds. The cases without digests went with the code for them |
 | Fixtures of the gateway's, the exchange's and the connector's tests; the search of files for planted values | Set-up only |
+| A late link between overloaded nodes is judged at both ends | As strict for the control, and stricter for the other cases |
+| The search for planted values decompresses a backup's shards | As strict. Without that it would have gone blind |
+| `restless-record-misshown` plays two other stories | Mended ones gave way to ones that fail |
 | 301a1208, the recorded load's checker | Its author's own change, which nobody else has read. It excuses only a review's append that the restored cluster's feed shows it making |

@@ -112,7 +112,9 @@ Another independent tester (a model) played 16 more runs, 14 of them with a rest
 | | | A parked call was listed twice after two restores | [Fixed](failed-continuous-run.md#how-it-was-found) |
 | d21e4f36 | 5 | An edit was missing under the tablet's own pending moves, in two runs | Open |
 | | | A row that the servers never had read as `synced`, and was still there twelve seconds later | The first fix had caused it: it kept a row for a saved move with no edit on it. The story is `saved-move-leaves-no-row-behind` |
+| e121d99a | 3 | A saved edit was missing under the tablet's own pending move | Open |
 
+The last three came later, and are not in the counts above. They had an upgrade, a restore, and pauses.
 One run held only once the checker knew that a restored cluster finishes a review which its point had begun.
 
 **Reducing a record by hand did not work:** about ten stories that copied its steps passed. Random stories of one record did, with many moves, and syncs that are cut at their first receipt or table.
@@ -128,4 +130,8 @@ Two of those are [fixed too](bugs/untraced-stories.md#two-more-reads-between-mov
 | The checker with full and crowded nodes (`throng`), killed workers and rolling restarts | Three seeds held, with 146 replies sent on and 123 handed over |
 | A revocation while the tablet's node is stopped, or its links lag by 1.4 to 4 s, with live replies that pause | Seven times, nothing later was read or written. The other tablets got everything |
 | The connector under six tablets: random configurations, `init` killed half way, crashes, and 13 failovers of PostgreSQL 18, four of them asynchronous | Three loads with failovers and one without held, against a query of the tester's own |
+| 600 live connections while nodes are stopped for up to 4 s | **On f81bce36 replies skipped an update, or stayed behind for good,** by the third stop. A pause had dropped it. With that fix, 16 stops held |
+| The checker on e121d99a: two strained seeds, and one with sites | Held |
+| About 100 planted values are erased under load, with a node down and others killed; then a backup from before is restored | Four runs found none in an answer, a node's folder or a tablet's store, and nothing else was lost |
+| The same for rows from PostgreSQL, before that feature had landed | **A request that waited in `grouplog.waiting` brought its erased value back,** when the connector started after the erasure |
 | `tablets min-version`, and the guide for renaming a field | As the manual says. A form that is open across the renaming is refused, and keeps its value |
