@@ -53,6 +53,7 @@ The rooms held 28,000 at the peak. Most of those turned away came from the two s
 So a reconnect costs no more in the overload, but that says little: a calm run has small batches, and three times as long to idle. The simulator was up to 0.9 s late in the overload.
 
 A second overloaded pair ran on a busier machine, with the simulator 26 and 12 s late. The ordinary p99 was 41 s before and 33 after, at 12.6 and 11.1 CPU-ms. But **live tablets came back later,** after 34 s against 24 at 99%. That was not traced. On so slow a node, full slots alone are several seconds' work.
+A third, with the simulator 33 and 25 s late, gave 44 and 26 s, at 12.1 and 10.4 CPU-ms, and 32 and 14 s for live tablets.
 
 **A rig that showed nothing.** Ten servers on four cores, with 6,000 reconnects and 3,000 live tablets, gave an ordinary p99 of 17.5 s before and 16.1 after. Each had 512 slots, which took in nearly the whole backlog, and the simulator ran 4 s late.
 
