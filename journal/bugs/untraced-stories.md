@@ -153,3 +153,6 @@ An independent tester (a model) found these with stories of one record, many mov
 
 Of 300 fresh stories of that kind with the tablet's own moves, two then failed, and of 300 with two users and kills, none. Both lack a waiting edit in the middle of a sync, and are now stories of `restless-record-misshown`.
 In both the tablet's own move meets another's, and `kindred` gives up on any history with an own move.
+
+Of 300 fresh seeds with every ingredient, 61002020 then failed. `Apply` takes a create with `IfNew` of a record that reads show, where the model wants `precondition_failed` at once.
+It needs an add without `From` in the same `Apply`, to a record whose delete and create have failed. Its shrunk story also fails at d97795aa. What becomes of that call was not traced.
