@@ -25,20 +25,6 @@ func (c *testCluster) terms(id NodeID) (sum uint64) {
 	return sum
 }
 
-// newestTerms goes by the node that knows most of each shard. Any one node may have yet to hear of an election that has been won.
-func (c *testCluster) newestTerms() (sum uint64) {
-	newest := map[ShardID]uint64{}
-	for _, n := range c.nodes() {
-		for _, s := range n.Status().Shards {
-			newest[s.Shard] = max(newest[s.Shard], s.Term)
-		}
-	}
-	for _, term := range newest {
-		sum += term
-	}
-	return sum
-}
-
 func TestASlowNodeLosesItsShardsWithinFiveSecondsAndStaysWithout(t *testing.T) {
 	longtest.Only(t)
 	links := func(rate int) func(*testCluster) {

@@ -85,6 +85,20 @@ func overloadedCluster(t *testing.T) *testCluster {
 	return c
 }
 
+// newestTerms goes by the node that knows most of each shard. Any one node may have yet to hear of an election that has been won.
+func (c *testCluster) newestTerms() (sum uint64) {
+	newest := map[ShardID]uint64{}
+	for _, n := range c.nodes() {
+		for _, s := range n.Status().Shards {
+			newest[s.Shard] = max(newest[s.Shard], s.Term)
+		}
+	}
+	for _, term := range newest {
+		sum += term
+	}
+	return sum
+}
+
 func (c *testCluster) led(id NodeID) (shards int) {
 	for _, shard := range c.shards {
 		shards += int(bit(c.node(id).Leading(shard)))
