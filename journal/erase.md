@@ -88,9 +88,11 @@ The tablet that is behind is the bad case on purpose: a tenth of the erased reco
 - The children of a closed group share one reading of its log, through a weak pointer. Until the next collection of garbage, a snapshot could be built from that with the erased values. The random test found it in its first seeds.
 - A view of a table that is older than the redaction has snapshots from before the rewritten versions, and would read a wrong record from the two. Such a view now reads no page.
 - The audit log keeps only the bodies of the routes that it lists, so the first entries named no record.
+- An independent tester (a model) found that a connector which had been down ran its waiting requests before it heard of the erasure, and so published the value again. It now catches up first.
 
 ## What stands in the way
 
+- A running connector can still do that until its next heartbeat. The command should wait for each running connector to report that `grouplog.waiting` is clear.
 - Each command reads the table's log and its shard's history on every replica, and for a row of PostgreSQL all requests in the cluster. Erasures that are ordered together share that. It has not been timed on a cluster of the target's size.
 - A tablet could be sent the rewritten log where its part ends at a live group's head. An erased put would have to become a delete for it, since its place is gone.
 - The orders are never dropped, and take about 200 bytes each of the settings' 40 MiB. Each change of one copies the list on every node.

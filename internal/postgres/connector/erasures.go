@@ -23,20 +23,25 @@ const erasureRest = 10
 
 // erasing is what heartbeats tell of erasures, and report.
 type erasing struct {
-	through atomic.Uint64
-	news    atomic.Pointer[health] // the last that had any
+	through  atomic.Uint64
+	news     atomic.Pointer[health] // the last that had any
+	caughtUp atomic.Bool            // one has had none
 }
 
 // hearErasures takes a heartbeat's answer.
 func (s *session) hearErasures(now health) {
 	if len(now.Erasures) > 0 && s.state.Mapping.Answered() != nil {
 		s.erasures.news.Store(&now)
-	} else if now.ErasedThrough != 0 {
+		return
+	}
+	if now.ErasedThrough != 0 {
 		s.erasures.through.Store(now.ErasedThrough)
 	}
+	s.erasures.caughtUp.Store(true)
 }
 
 // applyAndErase is applyRequests, which it starts afresh for each pass. The requests in its memory may have been read before the erasure.
+// It first catches up with the erasures, or a request that has waited would bring their values back.
 func (s *session) applyAndErase(ctx context.Context) {
 	var applying sync.WaitGroup
 	defer applying.Wait()
@@ -48,28 +53,46 @@ func (s *session) applyAndErase(ctx context.Context) {
 			applying.Wait()
 		}
 	}
-	stop := start()
-	for rest := time.Second / 4; loops.Sleep(ctx, rest); {
-		rest = time.Second / 4
-		news := s.erasures.news.Swap(nil)
-		if news == nil {
-			continue
-		}
-		began := time.Now()
-		err := s.erase(ctx, news, func(meanwhile func() error) error {
-			stop()
-			defer func() { stop = start() }()
-			return meanwhile()
-		})
+	pass := func(news *health, waitingOnly bool, paused func(func() error) error) bool {
+		err := s.erase(ctx, news, waitingOnly, paused)
 		if err != nil && ctx.Err() == nil {
 			s.log.Warn("erased values cannot be taken out of grouplog.request for now", "cause", err)
 		}
-		rest += min(erasureRest*time.Since(began), 20*time.Minute)
+		return err == nil
+	}
+	for !s.erasures.caughtUp.Load() {
+		if news := s.erasures.news.Swap(nil); news != nil {
+			pass(news, false, func(meanwhile func() error) error { return meanwhile() })
+		}
+		if !loops.Sleep(ctx, 20*time.Millisecond) {
+			return
+		}
+	}
+	stop := start()
+	paused := func(meanwhile func() error) error {
+		stop()
+		defer func() { stop = start() }()
+		return meanwhile()
+	}
+	var cleared uint64 // of grouplog.waiting, which gets no rest
+	var restsUntil time.Time
+	for loops.Sleep(ctx, time.Second/4) {
+		news, began := s.erasures.news.Swap(nil), time.Now()
+		resting := began.Before(restsUntil)
+		if news == nil || resting && news.ErasedThrough <= cleared {
+			continue
+		}
+		if pass(news, resting, paused) {
+			cleared = news.ErasedThrough
+		}
+		if !resting {
+			restsUntil = time.Now().Add(min(erasureRest*time.Since(began), 20*time.Minute))
+		}
 	}
 }
 
 // erase makes one pass. paused runs a function while no request is being decided.
-func (s *session) erase(ctx context.Context, news *health, paused func(func() error) error) error {
+func (s *session) erase(ctx context.Context, news *health, waitingOnly bool, paused func(func() error) error) error {
 	own, err := s.connect(ctx)
 	if err != nil {
 		return err
@@ -81,7 +104,7 @@ func (s *session) erase(ctx context.Context, news *health, paused func(func() er
 	}
 	erased := erasure.NewSet(slices.DeleteFunc(slices.Clone(news.Erasures), func(e *pb.Erasure) bool { return e.Number <= stored })...)
 	if erased != nil {
-		if err := paused(func() error { return eraseWaiting(ctx, own.conn, erased) }); err != nil {
+		if err := paused(func() error { return eraseWaiting(ctx, own.conn, erased) }); err != nil || waitingOnly {
 			return err
 		}
 		if err := eraseDecided(ctx, own.conn, erased); err != nil {

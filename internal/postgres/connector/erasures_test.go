@@ -2,6 +2,7 @@ package connector
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -18,7 +19,7 @@ import (
 
 // erase returns once no token can read the values.
 func (s *site) erase(order int, fields ...string) error {
-	name := fmt.Sprint("order ", order)
+	name := rand.Text()
 	orders := []cluster.ErasureOrder{{Name: name, Region: "north", Type: "order", ID: fmt.Sprint(order), Fields: fields}}
 	err := s.cluster.Admin().Call(s.t.Context(), http.MethodPost, cluster.ErasuresPath, orders, nil)
 	for left := []string{name}; err == nil && len(left) > 0; {
@@ -100,4 +101,28 @@ UPDATE work_order SET phone = '555-010' || id WHERE id <= 2;`
 	must(t, tablets["ana"].Apply(client.Patch(orderIn("north", 2), client.Fields{"phone": "555-0200"})))
 	s.held(tablets["ana"])
 	s.awaitSQL("SELECT count(*) = 1 FROM grouplog.request WHERE edits->0->'fields'->>'phone' = '555-0200'")
+}
+
+func TestARequestThatHasWaitedThroughAnErasureBringsNoValueBack(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	r := s.withRequests().init().run()
+	ana := s.openTablet(filepath.Join(t.TempDir(), "ana"), s.tabletConfig("ana", []string{"north/*"}, mayAsk), client.Need{Region: "north", Type: "order"})
+	s.held(ana)
+	s.sql("UPDATE work_order SET phone = NULL WHERE id = 2")
+	s.eventually("the row has been published", func() bool { return s.erase(2, "phone") == nil })
+	s.held(ana)
+	dispatcher := s.connect()
+	defer disconnect(dispatcher)
+	_, err := dispatcher.Exec(t.Context(), "BEGIN; SELECT FROM work_order WHERE id = 2 FOR UPDATE")
+	must(t, err)
+	must(t, ana.Apply(client.Patch(orderIn("north", 2), client.Fields{"phone": "555-0199", "status": "onsite"})))
+	must(t, ana.SyncRecords(t.Context()))
+	s.awaitSQL("SELECT count(*) = 1 FROM grouplog.waiting w WHERE w::text LIKE '%555-0199%'")
+	r.stop()
+	s.eventually("it is erased", func() bool { return s.erase(2, "phone") == nil })
+	_, err = dispatcher.Exec(t.Context(), "COMMIT")
+	must(t, err)
+	s.run()
+	s.awaitSQL("SELECT status = 'onsite' FROM work_order WHERE id = 2")
+	s.wantTexts("SELECT phone FROM work_order WHERE phone = '555-0199'")
 }
