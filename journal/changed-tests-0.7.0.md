@@ -126,4 +126,4 @@ An independent tester (a model) read these.
 | A late link between overloaded nodes is judged at both ends | As strict for the control, and stricter for the other cases |
 | The search for planted values decompresses a backup's shards | As strict. Without that it would have gone blind |
 | `restless-record-misshown` plays two other stories | Mended ones gave way to ones that fail |
-| 301a1208, the recorded load's checker | Its author's own change, which nobody else has read. It excuses only a review's append that the restored cluster's feed shows it making |
+| 301a1208, the recorded load's checker | As strict, by a second reader. It excuses only a review's append that the restored cluster's feed shows it making |

@@ -133,5 +133,6 @@ Two of those are [fixed too](bugs/untraced-stories.md#two-more-reads-between-mov
 | 600 live connections while nodes are stopped for up to 4 s | **On f81bce36 replies skipped an update, or stayed behind for good,** by the third stop. A pause had dropped it. With that fix, 16 stops held |
 | The checker on e121d99a: two strained seeds, and one with sites | Held |
 | About 100 planted values are erased under load, with a node down and others killed; then a backup from before is restored | Four runs found none in an answer, a node's folder or a tablet's store, and nothing else was lost |
-| The same for rows from PostgreSQL | **A request that waited in `grouplog.waiting` brought its erased value back,** when the connector started after the erasure. `applyAndErase` starts the requests before its first pass. It is open as *waiting-request-undoes-erasure*. The connector's log also keeps a refusal's message, and any value in it |
+| The same for rows from PostgreSQL | **A request that waited in `grouplog.waiting` brought its erased value back,** when the connector started after the erasure. With 6c507b0e the same script passes, though the project's test of it passes without that commit too. A running connector's window stays open as *waiting-request-undoes-erasure*. The connector's log also keeps a refusal's message, and any value in it |
 | `tablets min-version`, and the guide for renaming a field | As the manual says. A form that is open across the renaming is refused, and keeps its value |
+| The recorded load with a restore, on 14d54ffe and on 6c507b0e | Held: 245,536 and 119,453 checks |
