@@ -122,6 +122,7 @@ $ grouplog serve --identity restored/nodes/n1.json --data grouplog-cluster/n1/da
 	}
 	serveIn(t, shell, "restored/nodes/n1.json", "new")
 	// The second run needs no flags. The office's late write comes before the tablet's edit that was made on top of it.
+	// That edit awaits review, since nothing tells the record that is imported again from another with its id.
 	shell.Run(tools + `$ grouplog restore backups/monday --dir restored
 ...Formed cluster ...
 Tablets are held off. ...
@@ -143,7 +144,15 @@ $ as late sync north/orders
 $ as ana sync && as back sync && as back get north orders 17
 ..."fields":{"hours":11}}
 $ as back get north orders 18
+..."status":"open"...
+$ as ana problems | grep -o '"code":"[^"]*"'
+"code":"outcome_unknown"
+$ office() { grouplog office "$@" --profile restored/operator.json; }; office refused | grep -vc '^ '
+1
+$ office refused | grep -v '^ ' | while read -r region id _; do office refused apply $region $id --force > /dev/null; done
+$ as back sync && as back get north orders 18 && as back get north orders 17
 ..."status":"done"...
+..."fields":{"hours":11}}
 $ api GET 'feed?consumer=billing'
 {"code":"epoch_changed",...
 $ api GET consumers
