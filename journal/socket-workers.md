@@ -46,7 +46,7 @@ A worker with 4,000 connections had 9 MB of its own. After the change to raw sys
 
 One node took 25,500 live tablets of the simulator, with a budget of 1.75 GiB. When 21,400 had connected, it had 0.96 GB resident and 4,100 files, and its fuller worker 10,010 files.
 That is 45 kB each, the node's fixed part included, against the rule's 64 KiB. The run then broke down and gave no waits: its tablets shared the node's four cores, and used up the machine's 28,000 ports to one address.
-On separate machines, a node of `storm-day` held 32,600 until overload dropped them. The rule for cores is still an estimate.
+On separate machines, a node of `storm-day` held 32,600 until overload dropped them. The rule for cores comes from [`connected-day`](where-the-time-goes.md#the-fifth-question).
 
 ## Restarts and a flapping site
 

@@ -126,7 +126,7 @@ Measured from outside, five survivors used 87 to 96% of their six cores, so the 
 | Play 3: a node ended all 14,000 live replies as the site went | By reading, it gave up each pull of the settings after 1 s, so its trust in them lapsed. In play 2, 156 tablets last failed with that message | The pull is hedged. Five survivors of play 4 kept their tablets, but **the starved one lost them again** |
 | Plays 2 and 3: threads waited for a core 0.6 times as long as they ran | **A wrong guess:** that the tunnels sat on the pinned cores. Without the pinning the node got no more | Nothing |
 
-### What stands in the way
+### What stood in the way
 
 1. **The machines.** A six-core machine gives a node 2.6 cores under this traffic. Try eight before judging the target.
 2. **A third of the CPU goes to requests that achieve nothing.** A survivor finishes 400 to 700 syncs a second, turns away 1,000 to 1,700 dials, and answers up to 1,200 more with `overloaded`. Hold a tablet that has connected, in place of refusing it.
@@ -211,3 +211,40 @@ Live tablets got a notice within 3.2 s, so delivery was not what changes waited 
 ## The fifth question
 
 Does `connected-day` pass on two new seeds, and what does `storm-day` wait for once bulk downloads are put off? The three runs share one cluster, and each has a seed that no tuning has used.
+
+## Its answer: the connected day passes, and the storm day is two times off
+
+The three runs took 310 core-hours, and each was played once. In all of them every region was checked, no promise broke and no tablet failed. Servers were pinned to four cores of eight, and had 32 GB, of which they used 7 at most.
+
+| `connected-day`, p99 wait in seconds | Mark | Aim | Seed 3, on 626bed36 | Seed 4, on 6c507b0e |
+|---|--:|--:|--:|--:|
+| Reconnects, with the fault | 15 | 3 | 1.8 | 2.2 |
+| Changes, dispatches and calls, as the site goes | 15 | 10 | 6.5 | 6.3 |
+| The same in other minutes with the fault | 15 | 3 | 1.2 | 1.3 |
+| All in calm minutes | 2 | 0.5 | 0.97 | 0.92 |
+| A live tablet's memory, kB | | 20 | 58 | 60 |
+| An idle one's link, kB an hour | | 50 | 48 | 43 |
+
+Without the site, each survivor of seed 4 had 26,000 to 31,000 live replies. It used 0.8 to 1.2 cores, and 2.0 to 2.8 in its busiest ten seconds. Its socket workers come on top. Memory for each tablet was 36 kB on seed 2, and the rise is not traced.
+
+| `storm-day`, p99 of the worst minute in seconds | Mark | Play 6 | 7: seed 5, on 39dcf195 |
+|---|--:|--:|--:|
+| Ordinary reconnects, the worst cohort | 15 | 28 | **56** |
+| Those that came from 60 to 120 s, all cohorts: half, 90% and 99% | | 2.4, 18, 24 | 3.5, 14, 53 |
+| The same without one machine's tablets | | | 3.3, 14, 24 |
+| Live changes | 15 | 49 | 30 |
+| Dispatches | 15 | 52 | 20 |
+| Calls | 15 | 9.9 | 14 |
+| Bulk | 120 | 34 | 77 |
+| The worst calm minute | 2 | 1.3 | 2.2 |
+
+One of play 7's forty machines for tablets ran up to 15 s late. It had 1,163 of the 1,233 ordinary tablets that waited over 30 s, so the 56 s probably overstate the servers' part. The run is still a miss without them.
+Seed, machines and build all differ from play 6. Putting bulk off seems to have helped the uploads, and not the ordinary tablets' p99.
+
+### What stands in the way
+
+1. **The work from 81 to 125 s does not fit.** The survivors got 17 to 18 cores of their 24, and two of them lost 14 to 29% of their time to other tenants. Those two turned away most of the dials. A tablet that is held does not move to a node with a shorter queue.
+2. **Deciding is the largest part:** 21% of a survivor's CPU from 88 to 110 s, half of it finding records. Handshakes take 12%, of which 5 is the hybrid key exchange.
+3. **Snapshots are still built at the peak,** for 6%, while bulk is put off. They are probably for ordinary tablets of hot regions.
+4. **A dispatch shares requests and slots with the back office's other writes.**
+5. **Raft does not go first** in a node's run queue. [One design](raft-goes-first.md) did not shorten the tail.
