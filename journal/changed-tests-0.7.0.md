@@ -128,3 +128,4 @@ An independent tester (a model) read these.
 | `restless-record-misshown` plays two other stories | Mended ones gave way to ones that fail |
 | 301a1208, the recorded load's checker | As strict, by a second reader. It excuses only a review's append that the restored cluster's feed shows it making |
 | `TestBackupAndRestoreCommands` reviews the edit of a record that is imported again | As strict. It reaches the former value after the review, and demands the parking first |
+| The test of a deleted record's id uses that search too | Its control had failed, since it could not see into a compressed backup. Nobody else has read the change |

@@ -3,31 +3,20 @@
 package files_test
 
 import (
-	"bytes"
-	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/filesearch"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/retention"
 )
 
-func (s site) backupHolds(text string) (holds bool) {
+func (s site) backupHolds(text string) bool {
 	dir := s.t.TempDir()
 	s.backUp(dir)
-	must(s.t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		content, err := os.ReadFile(path)
-		holds = holds || bytes.Contains(content, []byte(text))
-		return err
-	}))
-	return holds
+	return len(filesearch.InFiles(s.t, dir, map[string][]byte{"the text": []byte(text)})) > 0
 }
 
 func TestADeletedRecordsIDLeavesTheRowsOfItsFiles(t *testing.T) {
