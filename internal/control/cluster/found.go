@@ -54,6 +54,9 @@ type Prepared struct {
 	Format int `json:"format"`
 }
 
+// TooOld is said of a node that cannot take a backup's data.
+const TooOld = "runs a release that is too old for this backup: start it with this one"
+
 // NewGenesis spreads a new cluster's shards over its members.
 func NewGenesis(authority *pki.Authority) (*Genesis, error) {
 	if authority.Backup != "" {
@@ -112,7 +115,7 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 				return err
 			}
 			if prepared.Format < needed {
-				return fmt.Errorf("node %s runs a release that is too old for this backup: start it with this one", m.Name)
+				return fmt.Errorf("node %s %s", m.Name, TooOld)
 			}
 			format = min(format, prepared.Format)
 		}

@@ -23,6 +23,8 @@ const LoadPath = "/admin/v1/init/shard"
 // loadedShard is the answer to both.
 type loadedShard struct {
 	Revision uint64 `json:"revision"` // its highest
+	// Decompresses says that the node reads a compressed shard's file. One that does not would blame the file.
+	Decompresses bool `json:"decompresses"`
 }
 
 // Loader takes a backup's shards into the store of a node that is not yet part of a cluster.
@@ -67,7 +69,7 @@ func (l *Loader) held(id replica.ShardID, index uint64) (loadedShard, error) {
 		return loadedShard{}, wire.Refuse(record.CodePrecondition, "its shard %d is at entry %d, and the cluster starts at %d", id, shard.Applied(), index)
 	}
 	revision, err := shard.HighestRevision()
-	return loadedShard{revision}, err
+	return loadedShard{Revision: revision, Decompresses: true}, err
 }
 
 func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {

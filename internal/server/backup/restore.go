@@ -18,6 +18,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -181,18 +182,27 @@ func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cl
 func (b *Backup) send(ctx context.Context, node *admin.Client, epoch uint64, shard Shard, loaded *loadedShard) error {
 	ctx, watched, stop := watch(ctx)
 	defer stop()
-	described, err := json.Marshal(shard)
-	if err != nil {
-		return err
-	}
-	path := fmt.Sprintf("%s?epoch=%d&shard=%s", LoadPath, epoch, url.QueryEscape(string(described)))
-	err = node.Call(ctx, http.MethodGet, path, nil, loaded)
+	path := loadPath(epoch, shard)
+	err := node.Call(ctx, http.MethodGet, path, nil, loaded)
 	if admin.Code(err) != record.CodePrecondition {
 		return err
+	}
+	if shard.Compressed {
+		// No backup has the meta shard, so every node holds it empty, and answers.
+		if err := node.Call(ctx, http.MethodGet, loadPath(epoch, Shard{ID: placement.MetaShard}), nil, loaded); err != nil {
+			return err
+		} else if !loaded.Decompresses {
+			return wire.Refuse(wire.CodeImpossible, "it %s", cluster.TooOld)
+		}
 	}
 	err = b.read(shard.name(), func(r io.Reader) error { return node.Put(ctx, path, watched(r), loaded) })
 	if _, local := errors.AsType[*os.PathError](err); local {
 		return wire.Refuse(wire.CodeImpossible, "%v", err) // waiting for the node will not mend it
 	}
 	return err
+}
+
+func loadPath(epoch uint64, shard Shard) string {
+	described, _ := json.Marshal(shard) // it has only numbers and text
+	return fmt.Sprintf("%s?epoch=%d&shard=%s", LoadPath, epoch, url.QueryEscape(string(described)))
 }
