@@ -39,3 +39,8 @@ On a busier machine, the last took up to 3.7 s and 386 MiB. A blank tab has 125 
 - Any browser but Chromium on Linux, a real freeze of a tab, a power cut, and a disk that fills before the quota does. A browser that suspends the host's tab without a `freeze` event would hold up the others.
 - A real sleep: the tests replace the function that measures it. The platform's CAs were tested on the JVM only.
 - The checker plays no browser.
+
+## Reading ahead
+
+The conformance case `killed-app` failed once on a busy machine: the link had carried 2 MB when it dropped, and the library had read 0.56. A stream that fails discards what it holds, and the library asked for a chunk only when it had dealt with the last.
+It now keeps a read pending, up to 16 chunks ahead. The cause is from reading the code: three more runs without the change passed, so no test shows the gain.
