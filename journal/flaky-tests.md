@@ -68,3 +68,10 @@ The store's tests for `GOARCH=386` failed with "cannot allocate memory" on a mac
 ## A slow call's notice in a transcript
 
 `TestATrimKeepsAnyAmountOfMovedRecordsThatAReplicaLacks` failed once at a load of 190 on 32 cores. `trim` had taken over five seconds, and said on standard error what it was waiting for. Any transcript with an operator's command could fail so. Transcripts now pass over that notice, as they do an import's progress.
+
+## Two that failed once each on 0.7.0, and are not mended
+
+| Test | What it showed | Since |
+|---|---|---|
+| `TestAnUploadLeavesANodeWhoseDiskHangs` | At a load of 85, its last dial got no answer within its second of patience. The error then names no disk, since only the last failure is reported | 5 runs passed |
+| `TestAnUploadWaitsForTheOtherSiteOverAThinLink` | Both nodes lost the third as silent, 13 s into the copy over its thin link. With no node up elsewhere, the file was acknowledged in one site. Why the link was silent is not traced | 24 runs passed, and 24 on d97795aa |
